@@ -1,0 +1,1 @@
+"""A replicated coordinator for Byzantine-resilient federated policy gradient."""

@@ -1,0 +1,1 @@
+"""The library that runs on a controller. It needs only NumPy and PyNaCl."""

@@ -1,0 +1,51 @@
+"""The entry point. Each command's module is imported only when the command is used."""
+
+import importlib
+import os
+import sys
+
+import typer
+
+from fleetgrad.errors import FleetgradError
+
+COMMAND_SUMMARIES = {
+    "demo": "Train on a local cluster under attack, kill the leader and report the result.",
+    "cluster": "Create, start, inspect and stop a cluster.",
+    "replica": "Run one replica on this machine.",
+    "fleet": "Run simulated controllers against a live cluster.",
+    "simulate": "Run a scenario in seeded virtual time.",
+    "check": "Check a recorded client history against the promises.",
+    "agents": "Enrol, inspect and revoke devices.",
+    "versions": "List, inspect and verify committed versions.",
+    "policy": "Evaluate and export a policy.",
+    "training": "Pause, resume and roll back training.",
+    "backup": "Create and restore backups.",
+    "bench": "Run a benchmark.",
+}
+
+
+def _create_help_application() -> typer.Typer:
+    application = typer.Typer(
+        help="A replicated coordinator for Byzantine-resilient federated policy gradient.",
+        no_args_is_help=True,
+        add_completion=False,
+    )
+    for name, summary in COMMAND_SUMMARIES.items():
+        application.command(name, help=summary)(lambda: None)
+    return application
+
+
+def main() -> None:
+    """Run the Typer `application` of `fleetgrad.cli.<command>`."""
+    # Parallelism comes from processes. Code that gains from BLAS threads raises the limit itself.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    command = sys.argv[1] if len(sys.argv) > 1 else ""
+    if command not in COMMAND_SUMMARIES:
+        _create_help_application()(prog_name="fleetgrad")
+        return
+    application = importlib.import_module(f"fleetgrad.cli.{command}").application
+    try:
+        application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")
+    except FleetgradError as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(1)

@@ -1,0 +1,53 @@
+"""Options and output shared by all commands."""
+
+from collections.abc import Mapping, Sequence
+from typing import Annotated, Any
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON document on standard output.")]
+
+
+def create_application(help_text: str | None = None) -> typer.Typer:
+    return typer.Typer(help=help_text, add_completion=False, pretty_exceptions_enable=False)
+
+
+def _format_value(value: Any) -> str:
+    if isinstance(value, float):
+        return f"{value:,.0f}" if abs(value) >= 1000 else f"{value:.4g}"
+    if isinstance(value, Mapping):
+        return ", ".join(f"{key}={_format_value(item)}" for key, item in value.items())
+    if isinstance(value, list | tuple):
+        return ", ".join(_format_value(item) for item in value)
+    return "" if value is None else str(value)
+
+
+def _create_row_table(rows: Sequence[Mapping[str, Any]], title: str | None = None) -> Table:
+    table = Table(*rows[0], title=title, title_justify="left")
+    for row in rows:
+        table.add_row(*(Text(_format_value(row.get(column))) for column in rows[0]))
+    return table
+
+
+def print_result(result: Any, as_json: bool) -> None:
+    """Print a mapping, struct or dataclass, or a list of them, as JSON or as tables."""
+    document = msgspec.to_builtins(result)
+    if as_json:
+        print(msgspec.json.encode(document).decode())
+        return
+    console = Console()
+    if not isinstance(document, Mapping):
+        console.print(_create_row_table(document) if document else "no results")
+        return
+    fields = Table.grid(padding=(0, 2))
+    row_tables = []
+    for name, value in document.items():
+        if isinstance(value, list | tuple) and value and isinstance(value[0], Mapping):
+            row_tables.append(_create_row_table(value, name))
+        else:
+            fields.add_row(Text(name, style="bold"), Text(_format_value(value)))
+    console.print(fields, *row_tables)

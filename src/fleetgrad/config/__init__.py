@@ -1,0 +1,1 @@
+"""Configuration schemas and the readers of users' files."""

@@ -1,0 +1,1 @@
+"""Admission, rounds and the replicated state machine. No I/O: callers supply time and storage."""

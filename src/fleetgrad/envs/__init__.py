@@ -1,0 +1,1 @@
+"""Control tasks: the building model and the Gymnasium adapter."""

@@ -1,0 +1,60 @@
+"""The interface between a control task and the code that trains on it. Imports only NumPy."""
+
+from typing import Literal, Protocol
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.policy.spec import ActionKind
+
+Population = Literal["fleet", "simulator", "evaluation"]
+"""Whose dynamics: the controllers', the learner's own mis-specified model, or the held-out set."""
+
+
+class EpisodeBatch(Protocol):
+    """Episodes that advance in lockstep, one per row."""
+
+    def get_observations(self) -> FloatArray:
+        """Return the current float32 observations, of order one, with shape (rows, observation_size)."""
+
+    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
+        """Apply one action per row and return (rewards, finished), each with shape (rows,).
+
+        Continuous actions have shape (rows, action_size) and lie in [-1, 1]. Discrete actions are indexes
+        with shape (rows,). A finished row ignores its action and earns zero from then on.
+        """
+
+
+class Task(Protocol):
+    """A family of control problems. Each member is one controller's own environment."""
+
+    @property
+    def observation_names(self) -> tuple[str, ...]: ...
+
+    @property
+    def action_size(self) -> int: ...
+
+    @property
+    def action_kind(self) -> ActionKind: ...
+
+    @property
+    def horizon(self) -> int:
+        """The largest number of steps in an episode."""
+
+    def start_episodes(
+        self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
+    ) -> EpisodeBatch:
+        """Start one episode per row.
+
+        A row depends only on (population, member index, episode seed) and its actions, not on the other
+        rows. The member index fixes the dynamics; the episode seed fixes weather and initial state.
+        """
+
+    def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
+        """Return each member's group, such as its building type, for per-group results."""
+
+    def compute_baseline_returns(
+        self, member_indexes: IntArray, episode_seeds: IntArray
+    ) -> dict[str, FloatArray]:
+        """Return the per-row returns of each non-learning baseline on the evaluation population.
+
+        The key "thermostat" is always present: the best constant action.
+        """

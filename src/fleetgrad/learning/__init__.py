@@ -1,0 +1,1 @@
+"""Gradient estimation, filtering, aggregation and policy steps."""

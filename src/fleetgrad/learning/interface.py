@@ -1,0 +1,64 @@
+"""The interface between the coordinator and a learning algorithm."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.policy.coefficients import Coefficients
+
+
+class PolicyHistory(Protocol):
+    def get_coefficients(self, version: int) -> Coefficients:
+        """Return the coefficients of a committed version. Recent versions are cached."""
+
+
+@dataclass(frozen=True)
+class StepContext:
+    """What is known about a step before its gradients arrive."""
+
+    parent_version: int
+    block_index: int
+    """The block that the step changes."""
+    history: PolicyHistory
+    optimizer_state: bytes
+    """`StepResult.optimizer_state` of the parent; empty at version 0 and after a rollback."""
+
+
+@dataclass(frozen=True)
+class GradientBatch:
+    """One round's submissions: one row per agent, finite, and within the lag limit."""
+
+    gradients: FloatArray
+    """Decoded float32 ascent directions in the active block, with shape (rows, block_size)."""
+    base_versions: IntArray
+    """The version that each agent claims to have used."""
+    agent_indexes: IntArray
+    adversary_bound: int
+    """With high probability, at most this many rows are adversarial. Less than half of the rows."""
+
+
+@dataclass(frozen=True)
+class StepResult:
+    accepted: BoolArray
+    """The rows that passed the filter. The coordinator pauses if there are too few."""
+    delta: IntArray
+    """The change of the active block, in lattice units."""
+    optimizer_state: bytes = b""
+    """Stored with every version, so at most about 1 KB."""
+    pause_reason: str = ""
+    """If not empty, the step is unsafe for this reason and is not committed."""
+    diagnostics: Mapping[str, float] = field(default_factory=dict)
+    """A few figures for monitoring, stored with the version."""
+
+
+class Learner(Protocol):
+    """A learning algorithm. It may cache, but holds nothing that it cannot rebuild from a `StepContext`.
+
+    A computed step may never be committed, and a parent version may be passed more than once.
+    """
+
+    def prepare_step(self, context: StepContext) -> None:
+        """Do the work that needs no gradients while the round is open. Calling it is optional."""
+
+    def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult: ...

@@ -1,0 +1,1 @@
+"""The policy network, its block basis and the coefficient codecs."""

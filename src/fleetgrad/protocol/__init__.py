@@ -1,0 +1,1 @@
+"""Agent messages and their encrypted envelope. No I/O."""

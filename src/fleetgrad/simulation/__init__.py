@@ -1,0 +1,1 @@
+"""Simulated fleets, links, attacks and faults."""

@@ -1,0 +1,1 @@
+"""The commit log in etcd and the archive in SQLite."""
