@@ -1,0 +1,89 @@
+"""Non-learning controllers, and their tuning."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
+from fleetgrad.envs.buildings.problem import ControlProblem
+
+
+class PrecoolingSchedule(NamedTuple):
+    """A programmable thermostat that knows occupancy, the price peak and announced events."""
+
+    base_action: float = 0.4
+    vacant_action: float = 0.4
+    peak_action: float = 0.4
+    event_action: float = 0.4
+    peak_precooling_action: float = 0.0
+    event_precooling_action: float = 0.0
+    peak_precooling_hours: float = 3
+    event_precooling_hours: float = 3
+    recovery_hours: float = 1
+
+
+def _count_hours_until(is_selected: BoolArray) -> FloatArray:
+    """Return the hours until the next selected hour of the day: 0 during one, infinity after the last."""
+    next_hour = np.minimum.accumulate(np.where(is_selected, HOURS, np.inf)[::-1], axis=0)[::-1]
+    return next_hour - HOURS
+
+
+def create_precooling_planner(days: Days) -> Callable[[PrecoolingSchedule], FloatArray]:
+    """Return a function from a schedule to its actions on `days`, with shape (24, rows)."""
+    until_peak = _count_hours_until(days.prices > (days.prices.min(axis=0) + days.prices.max(axis=0)) / 2)
+    until_event = np.where(
+        days.events.announcement_hour <= HOURS, _count_hours_until(days.events.is_active), np.inf
+    )
+    until_occupied = _count_hours_until(days.is_occupied)
+
+    def plan_actions(schedule: PrecoolingSchedule) -> FloatArray:
+        is_set_back = until_occupied > schedule.recovery_hours
+        # The first rule that applies decides.
+        rules = [
+            (is_set_back & ((until_event == 0) | (until_peak == 0)), 1.0),
+            (until_event == 0, schedule.event_action),
+            (until_event <= schedule.event_precooling_hours, schedule.event_precooling_action),
+            (until_peak == 0, schedule.peak_action),
+            (until_peak <= schedule.peak_precooling_hours, schedule.peak_precooling_action),
+            (is_set_back, schedule.vacant_action),
+        ]
+        conditions, actions = zip(*rules, strict=True)
+        return np.select(conditions, actions, schedule.base_action)
+
+    return plan_actions
+
+
+def _search_action(compute_return: Callable[[float], float]) -> float:
+    """Return the best action in [-1, 1]: a coarse grid, then bisection to 0.03 K."""
+    best = max(np.linspace(-1, 1, 11).tolist(), key=compute_return)
+    for step in (0.1, 0.05, 0.025, 0.0125, 0.00625):
+        best = max((best, max(best - step, -1.0), min(best + step, 1.0)), key=compute_return)
+    return float(best)
+
+
+def tune_thermostat(problem: ControlProblem) -> float:
+    """Return the constant action with the highest mean return on `problem`."""
+    return _search_action(
+        lambda action: float(problem.compute_schedule_returns(np.full((HOUR_COUNT, 1), action)).mean())
+    )
+
+
+def tune_precooling(problem: ControlProblem) -> PrecoolingSchedule:
+    """Maximize the mean return on `problem` by coordinate ascent."""
+    plan_actions = create_precooling_planner(problem.days)
+
+    def tune_field(schedule: PrecoolingSchedule, name: str) -> PrecoolingSchedule:
+        def compute_return(value: float) -> float:
+            actions = plan_actions(schedule._replace(**{name: value}))
+            return float(problem.compute_schedule_returns(actions).mean())
+
+        is_duration = name.endswith("_hours")
+        best = max(range(17), key=compute_return) if is_duration else _search_action(compute_return)
+        return schedule._replace(**{name: best})
+
+    schedule = PrecoolingSchedule()
+    for name in PrecoolingSchedule._fields * 3:
+        schedule = tune_field(schedule, name)
+    return schedule

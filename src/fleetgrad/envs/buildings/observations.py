@@ -1,0 +1,101 @@
+"""What a controller sees: its own sensors, its nameplate, schedules, and forecasts with error."""
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
+from fleetgrad.envs.buildings.population import Nameplate
+
+# observation = (value - offset) / scale. Temperatures are relative to the preferred temperature.
+OBSERVATION_SCHEMA: dict[str, tuple[str, float, float]] = {
+    "indoor_temperature": ("K above preferred", 0.5, 2.0),
+    "smoothed_indoor_temperature": ("K above preferred, weight 0.2 on each new hour", 0.5, 1.5),
+    "previous_load_ratio": ("cooling over rated capacity in the previous hour", 0.3, 0.35),
+    "hour_sine": ("sin(2 pi hour / 24)", 0.0, 1.0),
+    "hour_cosine": ("cos(2 pi hour / 24)", 0.0, 1.0),
+    "hour": ("local hour", 11.5, 8.0),
+    "outdoor_temperature": ("K above preferred", 3.5, 5.0),
+    "outdoor_temperature_in_3h": ("K above preferred, forecast", 3.5, 5.0),
+    "maximum_outdoor_temperature": ("K above preferred, forecast for the day", 9.0, 4.0),
+    "irradiance": ("kW/m2, forecast", 0.25, 0.3),
+    "irradiance_in_3h": ("kW/m2, forecast", 0.25, 0.3),
+    **{
+        name: ("price over the day's mean absolute price", 1.0, 0.7)
+        for name in ("price", "price_in_1h", "price_in_2h", "price_in_4h")
+    },
+    "peak_price": ("the day's highest price over its mean absolute price", 2.0, 0.6),
+    **{
+        name: ("1 if an announced event covers that hour", 0.0, 0.5)
+        for name in ("event", "event_in_1h", "event_in_2h", "event_in_4h")
+    },
+    "remaining_event_hours": ("announced event hours until midnight", 0.0, 2.0),
+    **{
+        name: ("1 if scheduled as occupied", 0.7, 0.5)
+        for name in ("occupied", "occupied_in_1h", "occupied_in_3h")
+    },
+    "cooling_capacity": ("ln(W/m2)", 3.9, 0.4),
+    "estimated_heat_loss": ("ln(W/K/m2)", 0.4, 0.6),
+    "estimated_capacitance": ("ln(Wh/K/m2)", 4.7, 0.4),
+}
+OBSERVATION_NAMES = tuple(OBSERVATION_SCHEMA)
+
+_OFFSETS = np.array([offset for _, offset, _ in OBSERVATION_SCHEMA.values()], np.float32)
+_SCALES = np.array([scale for _, _, scale in OBSERVATION_SCHEMA.values()], np.float32)
+_SENSOR_COUNT = 3
+_SMOOTHING_WEIGHT = 0.2
+
+
+def _look_ahead(values: FloatArray, lead_hours: tuple[int, ...]) -> list[FloatArray]:
+    """Shift hourly values by each lead. Past midnight, today's values stand in for tomorrow's."""
+    repeated = np.concatenate([values, values[: max(lead_hours)]])
+    return [repeated[lead : lead + HOUR_COUNT] for lead in lead_hours]
+
+
+class Observer:
+    """Builds one day's observations. It has no access to the true building parameters."""
+
+    def __init__(self, nameplate: Nameplate, days: Days, indoor_temperature: FloatArray) -> None:
+        self._nameplate = nameplate
+        preferred = nameplate.preferred_temperature
+        forecast_temperature = days.forecast.temperature - preferred
+        relative_prices = days.prices / np.maximum(np.abs(days.prices).mean(axis=0), 1e-9)
+        events = days.events.is_active.astype(np.float64)
+        is_announced = days.events.announcement_hour <= HOURS
+        angle = HOURS * (2 * np.pi / HOUR_COUNT)
+        per_area = 1000 / nameplate.floor_area
+        features = [
+            np.sin(angle),
+            np.cos(angle),
+            HOURS,
+            days.weather.temperature - preferred,
+            *_look_ahead(forecast_temperature, (3,)),
+            forecast_temperature.max(axis=0),
+            *_look_ahead(days.forecast.irradiance, (0, 3)),
+            *_look_ahead(relative_prices, (0, 1, 2, 4)),
+            relative_prices.max(axis=0),
+            *(values * is_announced for values in _look_ahead(events, (0, 1, 2, 4))),
+            np.cumsum(events[::-1], axis=0)[::-1] * is_announced,
+            *_look_ahead(days.is_occupied.astype(np.float64), (0, 1, 3)),
+            np.log(nameplate.cooling_capacity * per_area),
+            np.log(nameplate.estimated_heat_loss * per_area),
+            np.log(nameplate.estimated_capacitance * per_area),
+        ]
+        self._values = np.empty((HOUR_COUNT, len(OBSERVATION_NAMES), len(preferred)), np.float32)
+        for index, feature in enumerate(features, _SENSOR_COUNT):
+            self._values[:, index] = feature
+        self._indoor = self._smoothed_indoor = indoor_temperature - preferred
+        self._load_ratio = np.zeros_like(preferred)
+
+    def record_hour(self, indoor_temperature: FloatArray, cooling: FloatArray) -> None:
+        """Record the temperature at the end of an hour, in °C, and the hour's mean cooling, in kW of heat."""
+        self._indoor = indoor_temperature - self._nameplate.preferred_temperature
+        change = self._indoor - self._smoothed_indoor
+        self._smoothed_indoor = self._smoothed_indoor + _SMOOTHING_WEIGHT * change
+        self._load_ratio = cooling / self._nameplate.cooling_capacity
+
+    def get_observations(self, hour: int) -> FloatArray:
+        values = self._values[hour % HOUR_COUNT]
+        values[0], values[1], values[2] = self._indoor, self._smoothed_indoor, self._load_ratio
+        observations: FloatArray = np.subtract(values.T, _OFFSETS, order="C")
+        observations /= _SCALES
+        return observations

@@ -1,0 +1,71 @@
+"""The control problem of one day per row: dynamics, the local thermostat and the reward."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.environment import RewardConfig
+from fleetgrad.envs.buildings.days import HOUR_COUNT, Days
+from fleetgrad.envs.buildings.population import Buildings
+from fleetgrad.envs.buildings.thermal import create_thermal_model
+
+SETPOINT_RANGE = 5.0
+"""setpoint = preferred temperature + SETPOINT_RANGE * action, in K."""
+COMFORT_HALF_WIDTH = 2.0  # K
+REFERENCE_FLOOR_AREA = 150.0  # m²
+
+
+class Transition(NamedTuple):
+    state: FloatArray  # (2, rows), at the end of the hour
+    cooling: FloatArray  # kW of heat
+    violation: FloatArray  # K outside the comfort band
+    reward: FloatArray
+
+
+class ControlProblem:
+    """Holds no episode state, so several controllers can be run on the same days."""
+
+    def __init__(
+        self, buildings: Buildings, days: Days, initial_state: FloatArray, reward: RewardConfig
+    ) -> None:
+        self.buildings = buildings
+        self.days = days
+        self.initial_state = initial_state
+        self.model = create_thermal_model(buildings, days)
+        efficiency = self.model.coefficient_of_performance
+        energy_prices = reward.cost_weight * days.prices / efficiency
+        self.cooling_prices = energy_prices + reward.event_charge * days.events.is_active / efficiency
+        # Heat left in the building at midnight is charged at the day's cheapest rate of removing it. Without
+        # this a policy could spend the initial cooling for free; at a higher rate, overcooling would earn.
+        self.stored_heat_price = np.maximum((days.prices / efficiency).min(axis=0), 0)
+        self.terminal_prices = reward.cost_weight * self.stored_heat_price * self.model.capacitances
+        # Trapezoid rule: the temperature at the end of an hour also starts the next one.
+        self.occupied_hours = 0.5 * days.is_occupied + 0.5 * np.roll(days.is_occupied, -1, axis=0)
+        area_ratio = buildings.nameplate.floor_area / REFERENCE_FLOOR_AREA
+        self.discomfort_prices = reward.discomfort_weight * area_ratio * self.occupied_hours
+
+    def advance_hour(self, hour: int, state: FloatArray, actions: FloatArray) -> Transition:
+        """Cool at the constant power that reaches the setpoint at the end of the hour, within capacity."""
+        model = self.model
+        preferred = self.buildings.nameplate.preferred_temperature
+        state = model.transition[:, 0] * state[0] + model.transition[:, 1] * state[1] + model.forcing[hour]
+        demand = (state[0] - preferred - SETPOINT_RANGE * actions) / model.cooling_response[0]
+        cooling = np.minimum(np.maximum(demand, 0.0), model.cooling_limit[hour])
+        state -= model.cooling_response * cooling
+        violation = np.maximum(np.abs(state[0] - preferred) - COMFORT_HALF_WIDTH, 0.0)
+        penalty = self.cooling_prices[hour] * cooling + self.discomfort_prices[hour] * violation * violation
+        if hour == HOUR_COUNT - 1:
+            penalty += (self.terminal_prices * (state - self.initial_state)).sum(axis=0)
+        return Transition(state, cooling, violation, -penalty)
+
+    def run_schedule(self, actions: FloatArray) -> list[Transition]:
+        """Apply actions with shape (24, rows) that are fixed in advance."""
+        transitions = [self.advance_hour(0, self.initial_state, actions[0])]
+        for hour in range(1, HOUR_COUNT):
+            transitions.append(self.advance_hour(hour, transitions[-1].state, actions[hour]))
+        return transitions
+
+    def compute_schedule_returns(self, actions: FloatArray) -> FloatArray:
+        returns: FloatArray = np.sum([transition.reward for transition in self.run_schedule(actions)], axis=0)
+        return returns
