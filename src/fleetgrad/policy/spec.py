@@ -28,6 +28,8 @@ class PolicySpec:
     gradient_bits: int
     initial_weights_digest: str = ""
     """Hexadecimal digest of imported initial parameters; empty if they come from `seed`."""
+    action_std: float = 0.3
+    """Standard deviation of the exploration noise on continuous actions."""
 
     @cached_property
     def layer_shapes(self) -> tuple[tuple[int, int], ...]:
@@ -40,13 +42,17 @@ class PolicySpec:
 
     @cached_property
     def block_size(self) -> int:
-        return -(-self.parameter_count // self.block_count)
+        """One coefficient per neuron and per group of `block_count` of its inputs (the bias is an input)."""
+        return sum(
+            (input_size // self.block_count + 1) * output_size
+            for input_size, output_size in self.layer_shapes
+        )
 
     @cached_property
     def fingerprint(self) -> bytes:
         """Four bytes that every request carries, so that incompatible firmware is refused."""
         fields = struct.pack(
-            f"<IIBQIdB{len(self.hidden_sizes)}I",
+            f"<IIBQIdBd{len(self.hidden_sizes)}I",
             self.observation_size,
             self.action_size,
             self.action_kind == "discrete",
@@ -54,6 +60,7 @@ class PolicySpec:
             self.block_count,
             self.lattice_step,
             self.gradient_bits,
+            self.action_std,
             *self.hidden_sizes,
         )
         return hashlib.blake2b(fields + bytes.fromhex(self.initial_weights_digest), digest_size=16).digest()[

@@ -1,0 +1,103 @@
+"""A controller's policy-gradient estimate. Runs on controllers, so it imports only NumPy."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.envs.task import Population, Task
+from fleetgrad.learning.advantages import compute_advantages
+from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
+from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.heads import create_head
+from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
+from fleetgrad.policy.spec import PolicySpec
+
+_MAX_BATCH_ACTIVATIONS = 2**25
+"""Bounds the float32 activations that one batch of episodes keeps for the backward pass."""
+
+
+def compute_full_gradient(
+    spec: PolicySpec, parameters: FloatArray, trajectories: Trajectories, *, discount: float
+) -> FloatArray:
+    """Return the ascent direction over all parameters from one controller's episodes under `parameters`."""
+    observations = trajectories.select_active_steps(trajectories.observations)
+    if trajectories.activations:
+        activations = [observations, *map(trajectories.select_active_steps, trajectories.activations)]
+    else:
+        activations = compute_activations(split_layers(spec, parameters), observations)
+    samples = trajectories.select_active_steps(trajectories.samples)
+    advantages = trajectories.select_active_steps(compute_advantages(trajectories, discount))
+    scores = create_head(spec).compute_scores(activations[-1], samples)
+    return compute_parameter_gradient(spec, parameters, activations, advantages[:, None] * scores)
+
+
+def compute_block_gradients(
+    basis: BlockBasis,
+    parameters: FloatArray,
+    trajectories: Trajectories,
+    block_indexes: Sequence[int],
+    *,
+    discount: float,
+) -> FloatArray:
+    """Return `compute_full_gradient` in each block, with shape (len(block_indexes), block_size)."""
+    return _project_gradient(
+        basis, compute_full_gradient(basis.spec, parameters, trajectories, discount=discount), block_indexes
+    )
+
+
+def estimate_full_gradients(
+    spec: PolicySpec,
+    parameters: FloatArray,
+    task: Task,
+    member_indexes: IntArray | Sequence[int],
+    rng: np.random.Generator,
+    *,
+    episode_count: int,
+    discount: float,
+    population: Population = "fleet",
+) -> Iterator[FloatArray]:
+    """Run the members' episodes in batches, and yield each member's gradient from its own episodes only."""
+    activations_per_member = episode_count * task.horizon * sum(size for _, size in spec.layer_shapes)
+    batch_size = max(1, _MAX_BATCH_ACTIVATIONS // activations_per_member)
+    for start in range(0, len(member_indexes), batch_size):
+        members = member_indexes[start : start + batch_size]
+        trajectories = collect_trajectories(
+            spec, parameters, task, members, rng, episode_count=episode_count, population=population
+        )
+        for index in range(len(members)):
+            episodes = trajectories.select_episodes(slice(index * episode_count, (index + 1) * episode_count))
+            yield compute_full_gradient(spec, parameters, episodes, discount=discount)
+
+
+def estimate_block_gradients(
+    basis: BlockBasis,
+    parameters: FloatArray,
+    task: Task,
+    member_indexes: IntArray | Sequence[int],
+    block_indexes: Sequence[Sequence[int]],
+    rng: np.random.Generator,
+    *,
+    episode_count: int,
+    discount: float,
+    population: Population = "fleet",
+) -> list[FloatArray]:
+    """Return member i's gradient in each of `block_indexes[i]`, with shape (blocks, block_size)."""
+    gradients = estimate_full_gradients(
+        basis.spec,
+        parameters,
+        task,
+        member_indexes,
+        rng,
+        episode_count=episode_count,
+        discount=discount,
+        population=population,
+    )
+    return [
+        _project_gradient(basis, gradient, member_blocks)
+        for gradient, member_blocks in zip(gradients, block_indexes, strict=True)
+    ]
+
+
+def _project_gradient(basis: BlockBasis, gradient: FloatArray, block_indexes: Sequence[int]) -> FloatArray:
+    return np.stack([basis.project(gradient, block_index) for block_index in block_indexes])

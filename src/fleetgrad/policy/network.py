@@ -1,0 +1,79 @@
+"""The policy network: a tanh multilayer perceptron over a flat float32 parameter vector.
+
+Each layer is a row-major (input_size + 1, output_size) matrix whose last row is the bias.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.policy.heads import create_head
+from fleetgrad.policy.spec import PolicySpec
+
+
+def split_layers(spec: PolicySpec, parameters: FloatArray) -> list[FloatArray]:
+    """Return a view of each layer's matrix."""
+    layers = []
+    offset = 0
+    for input_size, output_size in spec.layer_shapes:
+        size = (input_size + 1) * output_size
+        layers.append(parameters[offset : offset + size].reshape(input_size + 1, output_size))
+        offset += size
+    return layers
+
+
+def compute_activations(layers: Sequence[FloatArray], observations: FloatArray) -> list[FloatArray]:
+    """Return the input of every layer, followed by the network's linear output."""
+    activations: list[FloatArray] = [np.asarray(observations, np.float32)]
+    for layer_index, layer in enumerate(layers):
+        values = activations[-1] @ layer[:-1]
+        values += layer[-1]
+        activations.append(values if layer_index == len(layers) - 1 else np.tanh(values, out=values))
+    return activations
+
+
+def backpropagate(
+    layers: Sequence[FloatArray], inputs: Sequence[FloatArray], output_gradients: FloatArray
+) -> list[FloatArray]:
+    """Return the gradient at each layer's linear output, one row per sample, given each layer's input."""
+    deltas = [output_gradients.astype(np.float32, copy=False)]
+    for layer_index in range(len(layers) - 1, 0, -1):
+        delta = np.dot(deltas[0], layers[layer_index][:-1].T)
+        slopes = np.square(inputs[layer_index])
+        delta *= np.subtract(1, slopes, out=slopes)
+        deltas.insert(0, delta)
+    return deltas
+
+
+def compute_parameter_gradient(
+    spec: PolicySpec, parameters: FloatArray, inputs: Sequence[FloatArray], output_gradients: FloatArray
+) -> FloatArray:
+    """Return the gradient of sum(output_gradients * outputs) with respect to all parameters."""
+    deltas = backpropagate(split_layers(spec, parameters), inputs, output_gradients)
+    gradient = np.empty(spec.parameter_count, np.float32)
+    for layer, layer_input, delta in zip(split_layers(spec, gradient), inputs, deltas, strict=False):
+        np.matmul(layer_input.T, delta, out=layer[:-1])
+        delta.sum(axis=0, out=layer[-1])
+    return gradient
+
+
+def compute_outputs(spec: PolicySpec, parameters: FloatArray, observations: FloatArray) -> FloatArray:
+    """Return the network's linear output, with shape (rows, action_size)."""
+    return compute_activations(split_layers(spec, parameters), observations)[-1]
+
+
+def select_actions(
+    spec: PolicySpec, parameters: FloatArray, observations: FloatArray
+) -> FloatArray | IntArray:
+    """Return the deployed, deterministic action for each row of `observations`."""
+    return create_head(spec).select_actions(compute_outputs(spec, parameters, observations))
+
+
+def sample_actions(
+    spec: PolicySpec, parameters: FloatArray, observations: FloatArray, rng: np.random.Generator
+) -> tuple[FloatArray | IntArray, FloatArray | IntArray]:
+    """Return (samples to record in a trajectory, actions to apply) for each row of `observations`."""
+    head = create_head(spec)
+    samples = head.draw_samples(compute_outputs(spec, parameters, observations), rng)
+    return samples, head.convert_to_actions(samples)
