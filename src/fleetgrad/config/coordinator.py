@@ -1,0 +1,40 @@
+"""Settings of rounds, slots and the pause rule."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from fleetgrad.config.files import Section
+
+# A slot gap of up to twice the window must fit the protocol's one byte.
+WindowRounds = Annotated[int, Meta(ge=1, le=120)]
+
+
+class CoordinatorConfig(Section):
+    round_seconds: Annotated[float, Meta(ge=0.001, le=86_400)] = 30.0
+    time_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
+    """Fleet seconds per wall-clock second. Above 1 only for simulated fleets."""
+    max_version_lag: Annotated[int, Meta(ge=0, le=10_000)] = 60
+    rotation_versions: Annotated[int, Meta(ge=1, le=65_535)] = 120
+    """Versions for which one block stays active."""
+    target_round_size: Annotated[int, Meta(ge=1)] = 375
+    min_window_rounds: WindowRounds = 8
+    max_window_rounds: WindowRounds = 48
+    max_adversary_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.2
+    bound_failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.01
+    """The chance that more adversaries than the bound draw a slot in one round."""
+    min_active_agents: Annotated[int, Meta(ge=1)] = 3000
+    """The smallest population that the adversary bound assumes, so that attackers who connect first, or stay
+    connected through an outage of honest agents, are never taken for the fleet."""
+    min_accepted_count: Annotated[int, Meta(ge=1)] = 32
+
+    def __post_init__(self) -> None:
+        if self.rotation_versions < self.max_version_lag:
+            raise ValueError(
+                f"rotation_versions={self.rotation_versions} is below max_version_lag={self.max_version_lag}, "
+                "so a gradient could outlive two blocks"
+            )
+        if self.min_window_rounds > self.max_window_rounds:
+            raise ValueError(
+                f"min_window_rounds={self.min_window_rounds} exceeds max_window_rounds={self.max_window_rounds}"
+            )

@@ -1,0 +1,87 @@
+"""A scenario: the training job and the simulated fleet that runs it."""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, field
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.files import Section, convert_table, read_toml
+from fleetgrad.config.learning import LearningConfig, PolicyConfig
+from fleetgrad.errors import InputError
+
+Count = Annotated[int, Meta(ge=1)]
+
+
+class JobConfig(Section):
+    """What a cluster trains. It is committed in the first entry of the log."""
+
+    environment: EnvironmentConfig = field(default_factory=EnvironmentConfig)
+    policy: PolicyConfig = field(default_factory=PolicyConfig)
+    learning: LearningConfig = field(default_factory=LearningConfig)
+    coordinator: CoordinatorConfig = field(default_factory=CoordinatorConfig)
+
+
+class FleetConfig(Section):
+    """The simulated controllers. Each model is a built-in name or an import path, with its options."""
+
+    enrolled_count: Count = 20_000
+    online_count: Count = 3000
+    adversary_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.2
+    """The share of `online_count` that is adversarial. These agents are always online."""
+    attack: str = "mixed"
+    attack_options: dict[str, Any] = {}
+    link_model: str = "cellular"
+    link_options: dict[str, Any] = {}
+    availability_model: str = "churn"
+    availability_options: dict[str, Any] = {}
+    transport: Literal["udp", "http"] = "udp"
+    byte_budget: Annotated[int, Meta(ge=5000)] = 300_000
+    """Bytes that one agent may send and receive in any hour, with IP headers."""
+
+    def __post_init__(self) -> None:
+        if self.online_count > self.enrolled_count:
+            raise ValueError(f"online_count={self.online_count} exceeds enrolled_count={self.enrolled_count}")
+
+
+class EvaluationConfig(Section):
+    episode_count: Count = 2000
+    """Held-out episodes, each in its own building."""
+    interval_rounds: Count = 10
+
+
+class Scenario(JobConfig):
+    seed: Annotated[int, Meta(ge=0)] = 0
+    hours: Annotated[float, Meta(gt=0, le=100_000)] = 6.0
+    fleet: FleetConfig = field(default_factory=FleetConfig)
+    evaluation: EvaluationConfig = field(default_factory=EvaluationConfig)
+
+    @property
+    def job(self) -> JobConfig:
+        return JobConfig(self.environment, self.policy, self.learning, self.coordinator)
+
+
+def _apply_override(table: dict[str, Any], override: str) -> None:
+    dotted_key, separator, text = override.partition("=")
+    if not separator:
+        raise InputError(f"override {override!r} is not of the form table.key=value")
+    *table_names, key = dotted_key.strip().split(".")
+    for name in table_names:
+        table = table.setdefault(name, {})
+        if not isinstance(table, dict):
+            raise InputError(f"override {override!r}: {name} is not a table")
+    try:
+        table[key] = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        table[key] = text  # a string without quotes
+
+
+def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
+    """Read a scenario and apply overrides such as `fleet.online_count=500`. No path means all defaults."""
+    table = {} if path is None else read_toml(path)
+    for override in overrides:
+        _apply_override(table, override)
+    return convert_table(table, Scenario, str(path or "scenario"))

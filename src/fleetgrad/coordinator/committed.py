@@ -1,0 +1,44 @@
+"""The read interface to committed state, which `storage.archive.Archive` implements."""
+
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple, Protocol
+
+from fleetgrad.coordinator.entries import Entry, Round
+from fleetgrad.coordinator.manifest import Decision
+from fleetgrad.coordinator.state import State
+from fleetgrad.policy.coefficients import Coefficients
+
+
+class AgentRecord(NamedTuple):
+    agent_index: int
+    """Dense, in order of enrolment. Manifests use it."""
+    name: str
+    public_key: bytes
+    labels_json: str
+    is_revoked: bool
+
+
+class CommittedState(Protocol):
+    """A committed prefix of the log. Lookups may reflect a longer prefix than `state`, never a shorter one."""
+
+    @property
+    def state(self) -> State: ...
+
+    def iterate_entries(self, first_index: int, last_index: int) -> Iterator[Entry]: ...
+
+    def iterate_rounds(self, first_round: int) -> Iterator[Round]: ...
+
+    def has_version(self, version: int) -> bool: ...
+
+    def get_coefficients(self, version: int) -> Coefficients: ...
+
+    def find_agent(self, agent_id: int) -> AgentRecord | None: ...
+
+    def find_revoked(self, agent_indexes: Collection[int]) -> set[int]: ...
+
+    def find_decision(self, agent_index: int, sequence: int) -> Decision | None: ...
+
+    def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
+        """Return those of the (agent_index, sequence) `keys` that have a decision."""
+
+    def get_highest_sequence(self, agent_index: int) -> int: ...

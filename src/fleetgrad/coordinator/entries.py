@@ -1,0 +1,135 @@
+"""The entries of the hash-chained commit log. An entry is a format version byte, then MessagePack."""
+
+import hashlib
+
+import msgspec
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.errors import FleetgradError
+from fleetgrad.policy.spec import PolicySpec
+
+ENTRY_FORMAT_VERSION = 1
+HASH_SIZE = 32
+COMMIT_ID_SIZE = 16
+GENESIS_PARENT_HASH = bytes(HASH_SIZE)
+
+
+class ChainError(FleetgradError):
+    """An entry is unreadable, or is not a valid successor of the previous entry."""
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    """Fields are positional. Add new ones at the end, with a default."""
+
+
+class Genesis(_Record, tag="genesis"):
+    """Creates version 0, whose coefficients are all zero."""
+
+    job_json: bytes
+    spec: PolicySpec
+    config: CoordinatorConfig
+
+
+class Step(_Record):
+    """The change that creates a version."""
+
+    version: int
+    update: bytes
+    """Per-block deltas against the parent version, in the format of `policy.update_codec`."""
+    policy_digest: bytes
+    optimizer_state: bytes = b""
+
+
+class Round(_Record, tag="round"):
+    """Closes one round: a new version, or a pause with its reason."""
+
+    round_index: int
+    step: Step | None
+    manifest: bytes
+    pause_reason: str
+    consumes_slots: bool
+    """False if the slots since the last such round stay open, so that submissions accumulate."""
+    row_count: int
+    adversary_bound: int
+    active_count: int
+    next_window_rounds: int
+    """The length of the window that starts with the next round, or 0 if the current one continues."""
+    next_close_seconds: float
+    """Fleet seconds from this entry's creation to the close of the next round."""
+    diagnostics: dict[str, float]
+
+
+class Device(_Record):
+    name: str
+    public_key: bytes
+    labels: dict[str, str] = {}
+
+
+class Enrolment(_Record, tag="enrolment"):
+    """Adds devices, or replaces the key and labels of enrolled ones. It never undoes a revocation."""
+
+    devices: list[Device]
+
+
+class Revocation(_Record, tag="revocation"):
+    agent_indexes: list[int]
+    reason: str = ""
+
+
+class OperatorPause(_Record, tag="pause"):
+    reason: str
+    """Empty to resume."""
+
+
+class Rollback(_Record, tag="rollback"):
+    """Commits the weights of `source_version` as a new version, and makes all earlier gradients stale.
+
+    A restore from backup is a rollback whose version number skips those that the lost log may have used.
+    """
+
+    source_version: int
+    step: Step
+    reason: str = ""
+
+
+class Reconfiguration(_Record, tag="reconfiguration"):
+    config: CoordinatorConfig
+
+
+EntryBody = Genesis | Round | Enrolment | Revocation | OperatorPause | Rollback | Reconfiguration
+
+
+class Entry(_Record):
+    index: int
+    parent_hash: bytes
+    commit_id: bytes
+    """Random, so that a writer recognizes its own entry after an ambiguous timeout."""
+    unix_time: float
+    """For operators. No decision depends on it."""
+    body: EntryBody
+
+    @property
+    def step(self) -> Step | None:
+        return self.body.step if isinstance(self.body, Round | Rollback) else None
+
+
+_DECODER = msgspec.msgpack.Decoder(Entry)
+
+
+def encode_entry(entry: Entry) -> bytes:
+    return bytes([ENTRY_FORMAT_VERSION]) + msgspec.msgpack.encode(entry)
+
+
+def decode_entry(data: bytes) -> Entry:
+    if data[:1] != bytes([ENTRY_FORMAT_VERSION]):
+        raise ChainError(
+            f"entry has format version 0x{data[:1].hex()}; this release reads {ENTRY_FORMAT_VERSION}"
+        )
+    try:
+        return _DECODER.decode(memoryview(data)[1:])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ChainError(f"entry is corrupt: {error}") from error
+
+
+def hash_entry(data: bytes) -> bytes:
+    return hashlib.blake2b(data, digest_size=HASH_SIZE).digest()

@@ -1,0 +1,330 @@
+"""The gateway's decisions: authenticate, limit, hold submissions and answer from committed state.
+
+The caller owns sockets and time. It repeats:
+
+1. `receive` each datagram;
+2. `take_unconfirmed`, and only then confirm the head of the log with a majority;
+3. bring the archive up to that head, `advance`, and `answer` the batch; or else `refuse` it.
+
+Step 2 is what makes a served version the latest committed one. Times are in fleet seconds.
+"""
+
+import hashlib
+import hmac
+import os
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.entries import Enrolment, Revocation, Round
+from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.pending import Candidate, PendingSubmissions
+from fleetgrad.coordinator.sessions import Session, SessionCache
+from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan
+from fleetgrad.coordinator.updates import UpdateSource
+from fleetgrad.policy.quantizer import is_valid_encoding
+from fleetgrad.protocol.codec import (
+    MESSAGE_VERSION,
+    DecodeError,
+    decode_request,
+    decode_request_prefix,
+    encode_reply,
+)
+from fleetgrad.protocol.envelope import (
+    NONCE_SIZE,
+    REPLY_OVERHEAD,
+    EnvelopeError,
+    compute_agent_id,
+    read_agent_id,
+)
+from fleetgrad.protocol.messages import (
+    COOKIE_SIZE,
+    MAX_DATAGRAM_SIZE,
+    SCHEDULED_SLOT_COUNT,
+    Outcome,
+    OutcomeCode,
+    Refusal,
+    RefusalReason,
+    Reply,
+    Request,
+    Schedule,
+    Submission,
+)
+
+MAX_UNCONFIRMED_REQUESTS = 20_000
+_COOKIE_LIFETIME_ROUNDS = 2880
+
+Send = Callable[[list[bytes]], None]
+"""Called exactly once per received datagram, with its replies. No replies means that it is dropped."""
+
+
+@dataclass(slots=True)
+class Exchange:
+    """An authenticated request and the way back to its sender."""
+
+    session: Session
+    nonce: bytes
+    send: Send
+    request_size: int
+    cookie: bytes
+    is_address_validated: bool
+    request: Request
+
+
+class Gateway:
+    def __init__(self, committed: CommittedState, server_private_key: bytes) -> None:
+        self._committed = committed
+        self._applied_index = committed.state.head_index
+        self._sessions = SessionCache(committed, server_private_key)
+        self._slots = SlotAssigner(server_private_key)
+        self._cookie_hasher = hashlib.blake2b(
+            key=server_private_key, person=b"fleetgrad-cookie", digest_size=COOKIE_SIZE
+        )
+        self._updates = UpdateSource(committed)
+        self._unconfirmed: list[Exchange] = []
+        self._waiting: dict[tuple[int, int], tuple[int, Exchange]] = {}
+        """By (agent_index, sequence): the round of the slot, and the exchange that waits for it."""
+        self.round_close_time = 0.0
+        """When the open round closes. The caller keeps it current."""
+        self.pending = PendingSubmissions()
+        self.counters: Counter[str] = Counter()
+        """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
+
+    def receive(
+        self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False
+    ) -> None:
+        """Admit one datagram from `host`. `has_connection` says that the transport validated the address."""
+        self.counters["bytes_received"] += len(datagram)
+        try:
+            if len(datagram) > MAX_DATAGRAM_SIZE:
+                raise EnvelopeError(f"datagram of {len(datagram)} bytes exceeds {MAX_DATAGRAM_SIZE}")
+            session = self._sessions.get_session(read_agent_id(datagram))
+            nonce, plaintext = session.keys.open_request(datagram)
+            message_version, counter = decode_request_prefix(plaintext)
+        except (EnvelopeError, DecodeError):
+            self._drop(send, "dropped_unauthenticated")
+            return
+        cookie = self._create_cookie(session, host)
+        exchange = Exchange(
+            session, nonce, send, len(datagram), cookie, has_connection, Request(b"", counter)
+        )
+        state = self._committed.state
+        if not session.accept_counter(counter):
+            self._refuse_once_per_round(exchange, RefusalReason.REPLAYED, now)
+        elif not session.take_token(now, state.config.round_seconds):
+            self._refuse_once_per_round(exchange, RefusalReason.OVERLOADED, now)
+        elif reason := self._decode_request(exchange, message_version, plaintext):
+            self._refuse(exchange, reason)
+        else:
+            exchange.is_address_validated = (
+                has_connection
+                or hmac.compare_digest(exchange.request.cookie, cookie)
+                or hmac.compare_digest(exchange.request.cookie, self._create_cookie(session, host, age=1))
+            )
+            self._unconfirmed.append(exchange)
+
+    def _decode_request(
+        self, exchange: Exchange, message_version: int, plaintext: bytes
+    ) -> RefusalReason | None:
+        if message_version != MESSAGE_VERSION:
+            return RefusalReason.INCOMPATIBLE
+        if len(self._unconfirmed) >= MAX_UNCONFIRMED_REQUESTS:
+            return RefusalReason.OVERLOADED
+        try:
+            exchange.request = decode_request(plaintext)
+        except DecodeError:
+            return RefusalReason.MALFORMED
+        is_compatible = exchange.request.fingerprint == self._committed.state.spec.fingerprint
+        return None if is_compatible else RefusalReason.INCOMPATIBLE
+
+    def take_unconfirmed(self) -> list[Exchange]:
+        batch, self._unconfirmed = self._unconfirmed, []
+        return batch
+
+    def take_waiting(self) -> list[Exchange]:
+        """Return the exchanges that wait for an outcome, so that they can be refused without a majority."""
+        waiting, self._waiting = self._waiting, {}
+        return [exchange for _, exchange in waiting.values()]
+
+    def refuse(self, batch: list[Exchange], reason: RefusalReason) -> None:
+        for exchange in batch:
+            self._refuse(exchange, reason)
+
+    def answer(self, batch: list[Exchange], now: float) -> None:
+        for exchange in batch:
+            self._answer(exchange, now)
+
+    def advance(self, now: float) -> None:
+        """React to the entries that were committed since the last call."""
+        state = self._committed.state
+        if state.head_index == self._applied_index:
+            return
+        for entry in self._committed.iterate_entries(self._applied_index + 1, state.head_index):
+            match entry.body:
+                case Round(manifest=manifest):
+                    for key in decode_manifest_table(manifest)[["agent_index", "sequence"]].tolist():
+                        self.pending.remove(*key)
+                case Enrolment(devices=devices):
+                    for device in devices:
+                        self._sessions.evict(compute_agent_id(device.name))
+                case Revocation(agent_indexes=agent_indexes):
+                    self._sessions.revoke(set(agent_indexes))
+                    for agent_index in agent_indexes:
+                        self.pending.remove_agent(agent_index)
+        self._applied_index = state.head_index
+        for key in [key for key, (slot_round, _) in self._waiting.items() if slot_round < state.round_index]:
+            exchange = self._waiting.pop(key)[1]
+            exchange.request.waits_for_outcome = False
+            self._answer(exchange, now)
+
+    def list_candidates(self, span: SlotSpan, block_index: int) -> list[Candidate]:
+        """Return the pending submissions of the agents that have a slot in `span`. They stay pending."""
+        return self.pending.list_candidates(lambda index: self._slots.has_slot(index, span), block_index)
+
+    def _answer(self, exchange: Exchange, now: float) -> None:
+        request, session, state = exchange.request, exchange.session, self._committed.state
+        submission = request.submission
+        if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
+            self._refuse(exchange, RefusalReason.CATCHING_UP)
+            return
+        if session.is_revoked and submission is None and not request.queries:
+            self._refuse(exchange, RefusalReason.REVOKED)
+            return
+        schedule = self._create_schedule(session, now)
+        outcomes = [self._find_outcome(session, schedule, q.sequence, q.digest) for q in request.queries]
+        if submission is not None:
+            outcome = self._accept_submission(session, schedule, submission)
+            key = (session.agent_index, submission.sequence)
+            is_pending = outcome.code in (OutcomeCode.PENDING, OutcomeCode.PAUSED)
+            if request.waits_for_outcome and is_pending and key not in self._waiting:
+                self._waiting[key] = (outcome.value, exchange)
+                return
+            outcomes.append(outcome)
+        reply = Reply(exchange.cookie, schedule, exchange.is_address_validated, outcomes=tuple(outcomes))
+        if request.recovers_sequence:
+            reply.highest_sequence = max(
+                self._committed.get_highest_sequence(session.agent_index),
+                self.pending.get_highest_sequence(session.agent_index),
+            )
+        self._send_reply(exchange, reply)
+
+    def _send_reply(self, exchange: Exchange, reply: Reply) -> None:
+        fetch = exchange.request.fetch
+        plaintexts = []
+        if fetch is None or exchange.session.is_revoked:
+            plaintexts.append(encode_reply(reply))
+        else:
+            for reply.part in self._updates.list_parts(fetch)[: None if exchange.is_address_validated else 1]:
+                plaintexts.append(encode_reply(reply))
+                reply.outcomes = ()
+        if not _may_send(exchange, plaintexts[0]):
+            self._refuse(exchange, RefusalReason.ADDRESS_UNVALIDATED)
+            return
+        exchange.session.charge_tokens(len(plaintexts) - 1)
+        self._send(exchange, plaintexts, "served")
+
+    def _create_schedule(self, session: Session, now: float) -> Schedule:
+        state = self._committed.state
+        config = state.config
+        slot_rounds = self._slots.list_slot_rounds(
+            session.agent_index, state.window, state.round_index, SCHEDULED_SLOT_COUNT
+        )
+        return Schedule(
+            state.round_index,
+            round(config.round_seconds * 1000),
+            round(min(max(self.round_close_time - now, 0), config.round_seconds) * 1000),
+            state.window.round_count,
+            config.max_version_lag,
+            config.rotation_versions,
+            tuple(slot_rounds),
+        )
+
+    def _accept_submission(self, session: Session, schedule: Schedule, submission: Submission) -> Outcome:
+        spec = self._committed.state.spec
+        for block_index, gradient in submission.gradients.items():
+            if block_index >= spec.block_count or not is_valid_encoding(spec, gradient):
+                return Outcome(submission.sequence, OutcomeCode.MALFORMED)
+        digest = submission.compute_digest()
+        if outcome := self._find_terminal_outcome(session, submission.sequence, digest):
+            return outcome
+        self.pending.add(session.agent_index, submission, digest)
+        outcome = self._find_pending_outcome(session, schedule, submission.sequence, digest)
+        return outcome or Outcome(submission.sequence, OutcomeCode.OVERLOADED)
+
+    def _find_outcome(self, session: Session, schedule: Schedule, sequence: int, digest: bytes) -> Outcome:
+        return (
+            self._find_terminal_outcome(session, sequence, digest)
+            or self._find_pending_outcome(session, schedule, sequence, digest)
+            or Outcome(sequence, OutcomeCode.UNKNOWN)
+        )
+
+    def _find_terminal_outcome(self, session: Session, sequence: int, digest: bytes) -> Outcome | None:
+        decision = self._committed.find_decision(session.agent_index, sequence)
+        if decision is None:
+            return Outcome(sequence, OutcomeCode.REVOKED) if session.is_revoked else None
+        if decision.digest != digest:
+            return Outcome(sequence, OutcomeCode.CONFLICT)
+        return Outcome(sequence, decision.code, decision.version)
+
+    def _find_pending_outcome(
+        self, session: Session, schedule: Schedule, sequence: int, digest: bytes
+    ) -> Outcome | None:
+        queue_index = self.pending.find_queue_index(session.agent_index, sequence, digest)
+        if queue_index is None:
+            return None
+        code = OutcomeCode.PAUSED if self._committed.state.pause_reason else OutcomeCode.PENDING
+        return Outcome(sequence, code, schedule.slot_rounds[queue_index])
+
+    def _create_cookie(self, session: Session, host: str, age: int = 0) -> bytes:
+        """Return the token whose echo proves that the agent receives what is sent to `host`."""
+        period = self._committed.state.round_index // _COOKIE_LIFETIME_ROUNDS - age
+        hasher = self._cookie_hasher.copy()
+        hasher.update(f"{session.agent_index} {period} {host}".encode())
+        return hasher.digest()
+
+    def _refuse_once_per_round(self, exchange: Exchange, reason: RefusalReason, now: float) -> None:
+        if now < exchange.session.next_refusal_time:
+            self._drop(exchange.send, f"dropped_{reason.name.lower()}")
+            return
+        exchange.session.next_refusal_time = now + self._committed.state.config.round_seconds
+        self._refuse(exchange, reason)
+
+    def _refuse(self, exchange: Exchange, reason: RefusalReason) -> None:
+        value = _get_refusal_value(reason, exchange.session, self._committed.state.config.round_seconds)
+        plaintext = encode_reply(Refusal(reason, exchange.cookie, value))
+        if _may_send(exchange, plaintext):
+            self._send(exchange, [plaintext], f"refused_{reason.name.lower()}")
+        else:
+            self._drop(exchange.send, "dropped_undersized")
+
+    def _send(self, exchange: Exchange, plaintexts: list[bytes], counter_name: str) -> None:
+        keys = exchange.session.keys
+        datagrams = [keys.seal_reply(exchange.nonce, os.urandom(NONCE_SIZE), text) for text in plaintexts]
+        self.counters[counter_name] += 1
+        self.counters["bytes_sent"] += sum(map(len, datagrams))
+        exchange.send(datagrams)
+
+    def _drop(self, send: Send, counter_name: str) -> None:
+        self.counters[counter_name] += 1
+        send([])
+
+
+def _may_send(exchange: Exchange, plaintext: bytes) -> bool:
+    """An address that may be forged never gets more bytes than came from it."""
+    return exchange.is_address_validated or len(plaintext) + REPLY_OVERHEAD <= exchange.request_size
+
+
+def _get_refusal_value(reason: RefusalReason, session: Session, round_seconds: float) -> int:
+    match reason:
+        case RefusalReason.REPLAYED:
+            return session.highest_counter
+        case RefusalReason.ADDRESS_UNVALIDATED:
+            return 0
+        case RefusalReason.NO_QUORUM | RefusalReason.CATCHING_UP:
+            max_rounds = 0.1  # another replica can probably answer in time for the slot
+        case _:
+            max_rounds = 2.0
+    # Spread the agents over the interval, so that a refused burst does not return as a burst.
+    spread = 0.5 + session.agent_index % 509 / 1018
+    return round(max_rounds * spread * round_seconds * 1000)

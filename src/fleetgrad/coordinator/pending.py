@@ -1,0 +1,71 @@
+"""The submissions that one gateway holds until a round decides them. Losing them loses only time."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from fleetgrad.protocol.messages import Submission
+
+MAX_PENDING_PER_AGENT = 4
+MAX_PENDING_AGENTS = 200_000
+
+
+class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A pending submission as the learner sees it."""
+
+    agent_index: int
+    sequence: int
+    base_version: int
+    digest: bytes
+    gradient: bytes
+    """The encoded gradient of the active block; empty if the submission does not have that block."""
+
+
+class PendingSubmissions:
+    def __init__(self) -> None:
+        self._queues: dict[int, dict[int, tuple[bytes, Submission]]] = {}
+
+    @property
+    def agent_count(self) -> int:
+        return len(self._queues)
+
+    def add(self, agent_index: int, submission: Submission, digest: bytes) -> None:
+        """Hold `submission`, unless its key is already held or a limit is reached."""
+        queue = self._queues.get(agent_index)
+        if queue is None:
+            if len(self._queues) < MAX_PENDING_AGENTS:
+                self._queues[agent_index] = {submission.sequence: (digest, submission)}
+        elif len(queue) < MAX_PENDING_PER_AGENT:
+            queue.setdefault(submission.sequence, (digest, submission))
+
+    def find_queue_index(self, agent_index: int, sequence: int, digest: bytes) -> int | None:
+        """Return how many submissions of the agent precede this one, or None if it is not held."""
+        queue = self._queues.get(agent_index, {})
+        if sequence not in queue or queue[sequence][0] != digest:
+            return None
+        return sorted(queue).index(sequence)
+
+    def get_highest_sequence(self, agent_index: int) -> int:
+        return max(self._queues.get(agent_index, ()), default=0)
+
+    def remove(self, agent_index: int, sequence: int) -> None:
+        queue = self._queues.get(agent_index)
+        if queue is not None and queue.pop(sequence, None) and not queue:
+            del self._queues[agent_index]
+
+    def remove_agent(self, agent_index: int) -> None:
+        self._queues.pop(agent_index, None)
+
+    def list_candidates(self, has_slot: Callable[[int], bool], block_index: int) -> list[Candidate]:
+        return [
+            Candidate(
+                agent_index,
+                sequence,
+                submission.base_version,
+                digest,
+                submission.gradients.get(block_index, b""),
+            )
+            for agent_index, queue in self._queues.items()
+            if has_slot(agent_index)
+            for sequence, (digest, submission) in queue.items()
+        ]

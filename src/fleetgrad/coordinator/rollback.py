@@ -1,0 +1,24 @@
+"""Committing earlier weights as a new version."""
+
+from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.entries import Rollback, Step
+from fleetgrad.policy.update_codec import encode_update
+
+
+def create_rollback(
+    committed: CommittedState, source_version: int, reason: str, min_version: int = 0
+) -> Rollback:
+    """Return the entry body that gives the next version, or `min_version` if higher, earlier weights."""
+    parent_version = committed.state.version
+    source = committed.get_coefficients(source_version)
+    update = encode_update(source.compute_deltas_from(committed.get_coefficients(parent_version)))
+    return Rollback(source_version, Step(max(parent_version + 1, min_version), update, source.digest), reason)
+
+
+def create_restore(committed: CommittedState, unix_time: float) -> Rollback:
+    """Return the entry body that starts a new epoch after a restore from backup.
+
+    Version numbers jump to the Unix time in milliseconds. A round lasts longer than a millisecond, so no
+    earlier epoch, even one restored from the same backup, can have reached that number.
+    """
+    return create_rollback(committed, committed.state.version, "restore from backup", int(unix_time * 1000))

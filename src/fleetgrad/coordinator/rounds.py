@@ -1,0 +1,171 @@
+"""Closing a round: choose the submissions that count, bound the adversaries, step or pause."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+from operator import attrgetter
+
+import numpy as np
+from scipy.special import bdtrc
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.entries import Round, Step
+from fleetgrad.coordinator.manifest import ManifestRecord, decode_manifest_table, encode_manifest
+from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate
+from fleetgrad.coordinator.state import State, choose_window_rounds
+from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.policy.quantizer import decode_gradients
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.policy.update_codec import encode_update
+from fleetgrad.protocol.messages import OutcomeCode
+
+# With both limits reached, a round's entry still fits one etcd transaction of 1 MB.
+MAX_ROWS_PER_ROUND = 30_000
+MAX_STALE_PER_ROUND = 10_000
+
+
+@dataclass(frozen=True)
+class Selection:
+    rows: list[Candidate]
+    """The oldest usable submission of each agent that has a slot."""
+    stale: list[Candidate]
+    adversary_bound: int
+
+
+def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
+    """Return the count of adversaries with a slot that is exceeded with `bound_failure_probability`.
+
+    It is a share of the population, not of the arrivals: attackers decide how many of them arrive.
+    """
+    adversary_count = math.floor(config.max_adversary_fraction * population + 1e-9)
+    tail_probabilities = bdtrc(np.arange(adversary_count + 1), adversary_count, slot_probability)
+    return int(np.argmax(tail_probabilities <= config.bound_failure_probability))
+
+
+def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> int:
+    """Return how many rows must pass the filter. At least a third of them are then honest."""
+    return max(config.min_accepted_count, adversary_bound + adversary_bound // 2 + 1)
+
+
+def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
+    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
+    state = committed.state
+    by_key = {(c.agent_index, c.sequence): c for c in sorted(candidates, key=attrgetter("digest"))}
+    undecided_keys = by_key.keys() - committed.find_decided_keys(list(by_key))
+    revoked = committed.find_revoked({agent_index for agent_index, _ in undecided_keys})
+    rows: dict[int, Candidate] = {}
+    stale: list[Candidate] = []
+    stale_counts: Counter[int] = Counter()
+    for key in sorted(undecided_keys):
+        candidate = by_key[key]
+        agent_index = candidate.agent_index
+        if agent_index in revoked or candidate.base_version > state.version:
+            continue
+        if candidate.base_version >= state.min_base_version and candidate.gradient:
+            rows.setdefault(agent_index, candidate)
+        elif stale_counts[agent_index] < MAX_PENDING_PER_AGENT:
+            stale_counts[agent_index] += 1
+            stale.append(candidate)
+    slot_probability = state.slot_span.slot_probability
+    # The arrivals count too, so that the bound follows a surge before the next window does.
+    population = max(state.config.min_active_agents, state.active_count, round(len(rows) / slot_probability))
+    row_list = list(rows.values())
+    if len(row_list) > MAX_ROWS_PER_ROUND:
+        slot_probability *= MAX_ROWS_PER_ROUND / len(row_list)
+        generator = np.random.default_rng(list(state.head_hash))
+        row_list = [row_list[i] for i in generator.choice(len(row_list), MAX_ROWS_PER_ROUND, replace=False)]
+    adversary_bound = compute_adversary_bound(state.config, population, slot_probability)
+    return Selection(row_list, stale[:MAX_STALE_PER_ROUND], adversary_bound)
+
+
+def create_step_context(committed: CommittedState) -> StepContext:
+    state = committed.state
+    return StepContext(state.version, state.active_block, committed, state.optimizer_state)
+
+
+def create_gradient_batch(spec: PolicySpec, selection: Selection) -> GradientBatch:
+    rows = selection.rows
+    return GradientBatch(
+        gradients=decode_gradients(spec, [row.gradient for row in rows]),
+        base_versions=np.array([row.base_version for row in rows], np.int64),
+        agent_indexes=np.array([row.agent_index for row in rows], np.int64),
+        adversary_bound=selection.adversary_bound,
+    )
+
+
+def _find_pause_reason_before_filter(state: State, selection: Selection) -> str:
+    if state.operator_pause_reason:
+        return f"operator: {state.operator_pause_reason}"
+    required_count = max(2 * selection.adversary_bound + 1, state.config.min_accepted_count)
+    if len(selection.rows) < required_count:
+        return f"too_few_agents: {len(selection.rows)} submitted, {required_count} required"
+    return ""
+
+
+def _find_pause_reason_after_filter(state: State, selection: Selection, result: StepResult) -> str:
+    accepted_count = int(result.accepted.sum())
+    required_count = compute_required_count(state.config, selection.adversary_bound)
+    if accepted_count < required_count:
+        return f"too_few_passed: {accepted_count} passed the filter, {required_count} required"
+    return result.pause_reason
+
+
+def _create_step(committed: CommittedState, result: StepResult) -> Step:
+    state = committed.state
+    deltas = {state.active_block: result.delta}
+    digest = committed.get_coefficients(state.version).add_deltas(deltas).digest
+    return Step(state.version + 1, encode_update(deltas), digest, result.optimizer_state)
+
+
+def _count_active_agents(committed: CommittedState, selection: Selection) -> int:
+    """Count the distinct agents with a submission in this window or the one before."""
+    rounds = committed.iterate_rounds(committed.state.windows[0].first_round)
+    agent_indexes = [decode_manifest_table(body.manifest)["agent_index"] for body in rounds]
+    agent_indexes.append(np.array([c.agent_index for c in selection.rows + selection.stale], np.uint32))
+    return len(np.unique(np.concatenate(agent_indexes)))
+
+
+def close_round(committed: CommittedState, learner: Learner, candidates: Iterable[Candidate]) -> Round:
+    """Return the entry body that closes the open round. It is valid only directly after `committed.state`.
+
+    The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
+    """
+    state = committed.state
+    selection = select_candidates(committed, candidates)
+    decisions = [(candidate, OutcomeCode.STALE) for candidate in selection.stale]
+    step, consumes_slots, diagnostics = None, False, {}
+    pause_reason = _find_pause_reason_before_filter(state, selection)
+    if not pause_reason:
+        result = learner.compute_step(
+            create_step_context(committed), create_gradient_batch(state.spec, selection)
+        )
+        diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
+        pause_reason = _find_pause_reason_after_filter(state, selection, result)
+        step = None if pause_reason else _create_step(committed, result)
+        # Once every agent has had a slot, waiting adds nothing: only new gradients can end the pause.
+        consumes_slots = not pause_reason or state.slot_span.slot_probability == 1
+        accepted_code = OutcomeCode.SUPERSEDED if pause_reason else OutcomeCode.APPLIED
+        if consumes_slots:
+            codes = [accepted_code if accepted else OutcomeCode.FILTERED for accepted in result.accepted]
+            decisions += zip(selection.rows, codes, strict=True)
+    active_count, next_window_rounds = state.active_count, 0
+    if state.round_index == state.window.last_round:
+        active_count = _count_active_agents(committed, selection)
+        next_window_rounds = choose_window_rounds(state.config, active_count, state.window.round_count)
+    return Round(
+        round_index=state.round_index,
+        step=step,
+        manifest=encode_manifest(
+            ManifestRecord(c.agent_index, c.sequence, c.base_version, c.digest, code) for c, code in decisions
+        ),
+        pause_reason=pause_reason,
+        consumes_slots=consumes_slots,
+        row_count=len(selection.rows),
+        adversary_bound=selection.adversary_bound,
+        active_count=active_count,
+        next_window_rounds=next_window_rounds,
+        next_close_seconds=state.config.round_seconds,
+        diagnostics=diagnostics,
+    )

@@ -1,0 +1,98 @@
+"""What a gateway remembers about each agent: keys, a replay window and a rate limit.
+
+None of this is needed for safety. At-most-once application rests on the committed manifests alone.
+"""
+
+from collections import OrderedDict
+
+from fleetgrad.coordinator.committed import AgentRecord, CommittedState
+from fleetgrad.protocol.envelope import EnvelopeError, SessionKeys, derive_public_key
+
+MAX_SESSIONS = 250_000
+REPLAY_WINDOW_SIZE = 64
+BURST_TOKENS = 64.0
+TOKENS_PER_ROUND = 8.0
+"""One token buys one reply datagram. An honest agent uses about two per window."""
+
+
+class Session:
+    __slots__ = (
+        "_counter_bitmap",
+        "_refill_time",
+        "_tokens",
+        "agent_index",
+        "highest_counter",
+        "is_revoked",
+        "keys",
+        "next_refusal_time",
+    )
+
+    def __init__(self, record: AgentRecord, keys: SessionKeys) -> None:
+        self.agent_index = record.agent_index
+        self.is_revoked = record.is_revoked
+        self.keys = keys
+        self.highest_counter = 0
+        self.next_refusal_time = float("-inf")
+        """Replayed and rate-limited requests are dropped in silence until then."""
+        self._counter_bitmap = 0
+        self._tokens = BURST_TOKENS
+        self._refill_time = float("-inf")
+
+    def accept_counter(self, counter: int) -> bool:
+        """Record `counter`. Return False if it was seen before or is older than the replay window."""
+        age = self.highest_counter - counter
+        if age < 0:
+            shifted_bitmap = self._counter_bitmap << min(-age, REPLAY_WINDOW_SIZE)
+            self._counter_bitmap = (shifted_bitmap | 1) & (2**REPLAY_WINDOW_SIZE - 1)
+            self.highest_counter = counter
+            return True
+        if age >= REPLAY_WINDOW_SIZE or self._counter_bitmap >> age & 1:
+            return False
+        self._counter_bitmap |= 1 << age
+        return True
+
+    def take_token(self, now: float, round_seconds: float) -> bool:
+        if now > self._refill_time:
+            refill = (now - self._refill_time) / round_seconds * TOKENS_PER_ROUND
+            self._tokens = min(self._tokens + refill, BURST_TOKENS)
+            self._refill_time = now
+        if self._tokens < 1:
+            return False
+        self._tokens -= 1
+        return True
+
+    def charge_tokens(self, token_count: int) -> None:
+        self._tokens -= token_count
+
+
+class SessionCache:
+    """Sessions by agent ID, least recently used first."""
+
+    def __init__(self, committed: CommittedState, server_private_key: bytes) -> None:
+        self._committed = committed
+        self._private_key = server_private_key
+        self._public_key = derive_public_key(server_private_key)
+        self._sessions: OrderedDict[int, Session] = OrderedDict()
+
+    def get_session(self, agent_id: int) -> Session:
+        """Raises EnvelopeError if `agent_id` is not enrolled."""
+        session = self._sessions.get(agent_id)
+        if session is not None:
+            self._sessions.move_to_end(agent_id)
+            return session
+        record = self._committed.find_agent(agent_id)
+        if record is None:
+            raise EnvelopeError(f"agent_id={agent_id} is not enrolled")
+        keys = SessionKeys.derive_for_server(self._public_key, self._private_key, record.public_key)
+        session = self._sessions[agent_id] = Session(record, keys)
+        if len(self._sessions) > MAX_SESSIONS:
+            self._sessions.popitem(last=False)
+        return session
+
+    def evict(self, agent_id: int) -> None:
+        self._sessions.pop(agent_id, None)
+
+    def revoke(self, agent_indexes: set[int]) -> None:
+        for session in self._sessions.values():
+            if session.agent_index in agent_indexes:
+                session.is_revoked = True

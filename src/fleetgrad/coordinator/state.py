@@ -1,0 +1,157 @@
+"""The replicated state machine: a pure function from a state and an entry to the next state."""
+
+import os
+
+import msgspec
+from msgspec.structs import replace
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.entries import (
+    COMMIT_ID_SIZE,
+    GENESIS_PARENT_HASH,
+    ChainError,
+    Entry,
+    EntryBody,
+    Genesis,
+    OperatorPause,
+    Reconfiguration,
+    Rollback,
+    Round,
+    Step,
+    encode_entry,
+)
+from fleetgrad.coordinator.slots import SlotSpan, Window
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.protocol.messages import get_active_block
+
+
+class State(msgspec.Struct, frozen=True):
+    """Everything of fixed size that follows from a prefix of the log."""
+
+    head_index: int
+    head_hash: bytes
+    spec: PolicySpec
+    config: CoordinatorConfig
+    windows: tuple[Window, ...]
+    """The current window, preceded by the previous one if there is one."""
+    policy_digest: bytes
+    round_unix_time: float
+    """When the entry that opened the current round was created."""
+    next_close_seconds: float
+    version: int = 0
+    min_base_version: int = 0
+    """Gradients of earlier versions are stale. It only rises."""
+    optimizer_state: bytes = b""
+    round_index: int = 0
+    """The open round."""
+    first_open_round: int = 0
+    active_count: int = 0
+    pause_reason: str = ""
+    """Why the last round committed no version."""
+    operator_pause_reason: str = ""
+
+    @property
+    def window(self) -> Window:
+        return self.windows[-1]
+
+    @property
+    def slot_span(self) -> SlotSpan:
+        return SlotSpan(self.first_open_round, self.round_index, self.windows)
+
+    @property
+    def active_block(self) -> int:
+        return get_active_block(self.version, self.config.rotation_versions, self.spec.block_count)
+
+
+def choose_window_rounds(config: CoordinatorConfig, active_count: int, current_rounds: int = 0) -> int:
+    """Size a window to the population. Small changes are ignored, since they invalidate predicted slots."""
+    ideal_rounds = max(active_count, config.min_active_agents) / config.target_round_size
+    rounds = (
+        current_rounds if abs(ideal_rounds - current_rounds) <= 0.2 * current_rounds else int(ideal_rounds)
+    )
+    return min(max(rounds, config.min_window_rounds), config.max_window_rounds)
+
+
+def create_entry(state: State | None, body: EntryBody, unix_time: float) -> bytes:
+    """Encode `body` as the successor of `state`, or as the first entry if `state` is None."""
+    index, parent_hash = _get_successor_link(state)
+    return encode_entry(Entry(index, parent_hash, os.urandom(COMMIT_ID_SIZE), unix_time, body))
+
+
+def _get_successor_link(state: State | None) -> tuple[int, bytes]:
+    return (1, GENESIS_PARENT_HASH) if state is None else (state.head_index + 1, state.head_hash)
+
+
+def _apply_step(state: State, step: Step, min_base_version: int) -> State:
+    if step.version <= state.version:
+        raise ChainError(f"version={step.version} does not follow version={state.version}")
+    return replace(
+        state,
+        version=step.version,
+        policy_digest=step.policy_digest,
+        optimizer_state=step.optimizer_state,
+        min_base_version=max(state.min_base_version, min_base_version),
+    )
+
+
+def _apply_round(state: State, body: Round, unix_time: float) -> State:
+    if body.round_index != state.round_index:
+        raise ChainError(f"round_index={body.round_index} is not the open round {state.round_index}")
+    if (body.next_window_rounds > 0) != (body.round_index == state.window.last_round):
+        raise ChainError(f"round_index={body.round_index} disagrees with the end of {state.window}")
+    if body.step is not None:
+        state = _apply_step(state, body.step, body.step.version - state.config.max_version_lag)
+    next_round = body.round_index + 1
+    windows = state.windows
+    if body.next_window_rounds:
+        windows = (state.window, Window(state.window.index + 1, next_round, body.next_window_rounds))
+    return replace(
+        state,
+        round_index=next_round,
+        first_open_round=next_round if body.consumes_slots else state.first_open_round,
+        windows=windows,
+        active_count=body.active_count,
+        pause_reason=body.pause_reason,
+        round_unix_time=unix_time,
+        next_close_seconds=body.next_close_seconds,
+    )
+
+
+def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
+    """Return the state after `entry`. Raises ChainError if `entry` is not a valid successor."""
+    body = entry.body
+    expected_index, expected_hash = _get_successor_link(state)
+    if (entry.index, entry.parent_hash) != (expected_index, expected_hash):
+        raise ChainError(
+            f"entry index={entry.index} parent_hash={entry.parent_hash.hex()[:16]} breaks the chain; "
+            f"expected index={expected_index} parent_hash={expected_hash.hex()[:16]}"
+        )
+    if state is None and isinstance(body, Genesis):
+        return State(
+            head_index=entry.index,
+            head_hash=entry_hash,
+            spec=body.spec,
+            config=body.config,
+            windows=(Window(0, 0, choose_window_rounds(body.config, 0)),),
+            policy_digest=Coefficients(body.spec.block_size).digest,
+            round_unix_time=entry.unix_time,
+            next_close_seconds=body.config.round_seconds,
+        )
+    if state is None or isinstance(body, Genesis):
+        raise ChainError(
+            f"entry index={entry.index}: the first entry, and only that, must be a genesis entry"
+        )
+    state = replace(state, head_index=entry.index, head_hash=entry_hash)
+    match body:
+        case Round():
+            return _apply_round(state, body, entry.unix_time)
+        case Rollback():
+            return _apply_step(state, body.step, min_base_version=body.step.version)
+        case OperatorPause():
+            return replace(state, operator_pause_reason=body.reason)
+        case Reconfiguration():
+            min_base_version = max(state.min_base_version, state.version - body.config.max_version_lag)
+            return replace(state, config=body.config, min_base_version=min_base_version)
+        case _:
+            return state

@@ -1,0 +1,236 @@
+"""The plaintext encoding of messages. All integers are little-endian."""
+
+import struct
+from itertools import accumulate
+from operator import sub
+from typing import Any
+
+from fleetgrad.protocol.messages import (
+    MAX_BLOCKS_PER_SUBMISSION,
+    MAX_PARTS_PER_REQUEST,
+    MAX_QUERIES_PER_REQUEST,
+    Fetch,
+    Outcome,
+    OutcomeCode,
+    Query,
+    Refusal,
+    RefusalReason,
+    Reply,
+    Request,
+    Schedule,
+    Submission,
+    UpdatePart,
+)
+
+MESSAGE_VERSION = 1
+
+_REQUEST_PREFIX = struct.Struct("<BI")  # message_version, counter: the same in every message version
+_REQUEST_HEADER = struct.Struct("<BI4s8sQBB")
+_FETCH = struct.Struct("<QQHB")
+_QUERY = struct.Struct("<I8s")
+_SUBMISSION_HEADER = struct.Struct("<IQB")
+_GRADIENT_HEADER = struct.Struct("<HH")
+_REFUSAL = struct.Struct("<B8sI")  # the same in every message version
+_REPLY_HEADER = struct.Struct("<B8sBIIIIBHHBB")
+_OUTCOME = struct.Struct("<IBQ")
+_PART_HEADER = struct.Struct("<QQ16sHH")
+
+_HAS_FETCH, _HAS_SUBMISSION, _WAITS_FOR_OUTCOME, _RECOVERS_SEQUENCE = 1, 2, 4, 8
+_HAS_PART, _ADDRESS_VALIDATED = 1, 2
+_STATUS_SERVED = 0
+
+
+class DecodeError(ValueError):
+    """The bytes are not a valid message."""
+
+
+class _Reader:
+    __slots__ = ("_data", "_offset")
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self._offset = 0
+
+    def read_bytes(self, size: int) -> bytes:
+        data = self._data[self._offset : self._offset + size]
+        if len(data) != size:
+            raise DecodeError(
+                f"message of {len(self._data)} bytes ends in the field at offset={self._offset}"
+            )
+        self._offset += size
+        return data
+
+    def read_fields(self, layout: struct.Struct) -> tuple[Any, ...]:
+        return layout.unpack(self.read_bytes(layout.size))
+
+    def read_remainder(self) -> bytes:
+        return self._data[self._offset :]
+
+
+def encode_submission(submission: Submission) -> bytes:
+    return submission.sequence.to_bytes(4, "little") + submission.encode_payload()
+
+
+def _read_submission(reader: _Reader) -> Submission:
+    sequence, base_version, block_count = reader.read_fields(_SUBMISSION_HEADER)
+    if not 1 <= block_count <= MAX_BLOCKS_PER_SUBMISSION:
+        raise DecodeError(f"block_count={block_count} is outside 1 to {MAX_BLOCKS_PER_SUBMISSION}")
+    gradients: dict[int, bytes] = {}
+    for _ in range(block_count):
+        block_index, size = reader.read_fields(_GRADIENT_HEADER)
+        if gradients and block_index <= max(gradients):
+            raise DecodeError(f"block_index={block_index} is not in ascending order")
+        gradients[block_index] = reader.read_bytes(size)
+    return Submission(sequence, base_version, gradients)
+
+
+def decode_submission(data: bytes) -> Submission:
+    return _read_submission(_Reader(data))
+
+
+def encode_request(request: Request) -> bytes:
+    fetch, submission = request.fetch, request.submission
+    flags = (
+        _HAS_FETCH * (fetch is not None)
+        | _HAS_SUBMISSION * (submission is not None)
+        | _WAITS_FOR_OUTCOME * request.waits_for_outcome
+        | _RECOVERS_SEQUENCE * request.recovers_sequence
+    )
+    data = _REQUEST_HEADER.pack(
+        MESSAGE_VERSION,
+        request.counter,
+        request.fingerprint,
+        request.cookie,
+        request.highest_version_seen,
+        flags,
+        len(request.queries),
+    )
+    for query in request.queries:
+        data += _QUERY.pack(query.sequence, query.digest)
+    if fetch is not None:
+        data += _FETCH.pack(fetch.base_version, fetch.target_version, fetch.first_part, fetch.part_count)
+    if submission is not None:
+        data += encode_submission(submission)
+    return data
+
+
+def decode_request_prefix(data: bytes) -> tuple[int, int]:
+    """Return (message_version, counter) of a request of any message version."""
+    message_version, counter = _Reader(data).read_fields(_REQUEST_PREFIX)
+    return message_version, counter
+
+
+def decode_request(data: bytes) -> Request:
+    """Decode a request, which may be followed by zero bytes of padding."""
+    reader = _Reader(data)
+    version, counter, fingerprint, cookie, highest_version, flags, query_count = reader.read_fields(
+        _REQUEST_HEADER
+    )
+    if version != MESSAGE_VERSION or query_count > MAX_QUERIES_PER_REQUEST or flags > 15:
+        raise DecodeError(f"message_version={version}, query_count={query_count} or flags={flags} is invalid")
+    queries = tuple([Query(*reader.read_fields(_QUERY)) for _ in range(query_count)])
+    fetch = Fetch(*reader.read_fields(_FETCH)) if flags & _HAS_FETCH else None
+    submission = _read_submission(reader) if flags & _HAS_SUBMISSION else None
+    waits_for_outcome = bool(flags & _WAITS_FOR_OUTCOME)
+    if fetch is not None and not 1 <= fetch.part_count <= MAX_PARTS_PER_REQUEST:
+        raise DecodeError(f"part_count={fetch.part_count} is outside 1 to {MAX_PARTS_PER_REQUEST}")
+    if waits_for_outcome and (fetch is not None or submission is None):
+        raise DecodeError("waits_for_outcome requires a submission and no fetch")
+    if reader.read_remainder().strip(b"\0"):
+        raise DecodeError("padding is not zero")
+    recovers_sequence = bool(flags & _RECOVERS_SEQUENCE)
+    return Request(
+        fingerprint,
+        counter,
+        cookie,
+        highest_version,
+        fetch,
+        submission,
+        queries,
+        waits_for_outcome,
+        recovers_sequence,
+    )
+
+
+def encode_reply(reply: Reply | Refusal) -> bytes:
+    if isinstance(reply, Refusal):
+        return _REFUSAL.pack(reply.reason, reply.cookie, reply.value)
+    schedule, part = reply.schedule, reply.part
+    data = _REPLY_HEADER.pack(
+        _STATUS_SERVED,
+        reply.cookie,
+        _HAS_PART * (part is not None) | _ADDRESS_VALIDATED * reply.is_address_validated,
+        reply.highest_sequence,
+        schedule.round_index,
+        schedule.round_milliseconds,
+        schedule.remaining_milliseconds,
+        schedule.window_rounds,
+        schedule.max_version_lag,
+        schedule.rotation_versions,
+        len(schedule.slot_rounds),
+        len(reply.outcomes),
+    )
+    data += bytes(map(sub, schedule.slot_rounds, (schedule.round_index, *schedule.slot_rounds)))
+    for outcome in reply.outcomes:
+        data += _OUTCOME.pack(outcome.sequence, outcome.code, outcome.value)
+    if part is not None:
+        data += _PART_HEADER.pack(
+            part.base_version, part.target_version, part.policy_digest, part.part_count, part.part_index
+        )
+        data += part.data
+    return data
+
+
+def _read_reply(reader: _Reader) -> Reply:
+    _, cookie, flags, highest_sequence, round_index, *timing, slot_count, outcome_count = reader.read_fields(
+        _REPLY_HEADER
+    )
+    round_milliseconds, remaining_milliseconds, window_rounds, max_version_lag, rotation_versions = timing
+    if 0 in (round_milliseconds, window_rounds, rotation_versions, slot_count):
+        raise DecodeError("round_milliseconds, window_rounds, rotation_versions or slot_count is zero")
+    schedule = Schedule(
+        round_index,
+        round_milliseconds,
+        remaining_milliseconds,
+        window_rounds,
+        max_version_lag,
+        rotation_versions,
+        tuple(accumulate(reader.read_bytes(slot_count), initial=round_index))[1:],
+    )
+    outcome_fields = [reader.read_fields(_OUTCOME) for _ in range(outcome_count)]
+    outcomes = tuple(
+        [Outcome(sequence, OutcomeCode(code), value) for sequence, code, value in outcome_fields]
+    )
+    part = None
+    if flags & _HAS_PART:
+        base_version, target_version, digest, part_count, part_index = reader.read_fields(_PART_HEADER)
+        if part_index >= part_count:
+            raise DecodeError(f"part_index={part_index} is not below part_count={part_count}")
+        part = UpdatePart(
+            base_version, target_version, digest, part_count, part_index, reader.read_remainder()
+        )
+    return Reply(cookie, schedule, bool(flags & _ADDRESS_VALIDATED), highest_sequence, outcomes, part)
+
+
+def decode_reply(data: bytes) -> Reply | Refusal:
+    reader = _Reader(data)
+    try:
+        if data and data[0] == _STATUS_SERVED:
+            return _read_reply(reader)
+        reason, cookie, value = reader.read_fields(_REFUSAL)
+        return Refusal(RefusalReason(reason), cookie, value)
+    except ValueError as error:  # also an unknown enumeration value
+        raise DecodeError(str(error)) from error
+
+
+def join_datagrams(datagrams: list[bytes]) -> bytes:
+    """Frame the replies to one request as an HTTP response body."""
+    return b"".join(len(datagram).to_bytes(2, "little") + datagram for datagram in datagrams)
+
+
+def split_datagrams(body: bytes) -> list[bytes]:
+    reader = _Reader(body)
+    datagrams = []
+    while reader.read_remainder():
+        datagrams.append(reader.read_bytes(int.from_bytes(reader.read_bytes(2), "little")))
+    return datagrams

@@ -1,0 +1,161 @@
+"""What agents and gateways say to each other. `docs/protocol.md` specifies the bytes."""
+
+import hashlib
+import struct
+from dataclasses import dataclass
+from enum import IntEnum
+
+MAX_DATAGRAM_SIZE = 1232
+"""The UDP payload that fits a 1,280-byte IPv6 path."""
+PART_SIZE = 1008
+"""Bytes of a policy update per reply."""
+MAX_PARTS_PER_REQUEST = 8
+MAX_QUERIES_PER_REQUEST = 4
+MAX_BLOCKS_PER_SUBMISSION = 2
+SCHEDULED_SLOT_COUNT = 24
+SUBMISSION_DIGEST_SIZE = 8
+COOKIE_SIZE = 8
+EMPTY_COOKIE = bytes(COOKIE_SIZE)
+LATEST_VERSION = 0
+"""As `Fetch.target_version`, asks for the head of the log."""
+
+
+class OutcomeCode(IntEnum):
+    """Codes below 16 are terminal: they follow from committed state and never change."""
+
+    APPLIED = 1
+    STALE = 2
+    FILTERED = 3
+    SUPERSEDED = 4
+    CONFLICT = 5
+    MALFORMED = 6
+    REVOKED = 7
+    PENDING = 16
+    PAUSED = 17
+    OVERLOADED = 18
+    UNKNOWN = 19
+    """This gateway does not hold the queried submission: send it again."""
+
+    @property
+    def is_terminal(self) -> bool:
+        return self < OutcomeCode.PENDING
+
+
+class RefusalReason(IntEnum):
+    """Why a whole request was not served. A refusal says nothing about the outcome of a submission."""
+
+    NO_QUORUM = 1
+    CATCHING_UP = 2
+    OVERLOADED = 3
+    ADDRESS_UNVALIDATED = 4
+    REPLAYED = 5
+    MALFORMED = 6
+    INCOMPATIBLE = 7
+    REVOKED = 8
+
+
+@dataclass(slots=True)
+class Submission:
+    sequence: int
+    base_version: int
+    gradients: dict[int, bytes]
+    """The encoded gradient of each block index."""
+
+    def encode_payload(self) -> bytes:
+        blocks = (
+            struct.pack("<HH", block_index, len(gradient)) + gradient
+            for block_index, gradient in sorted(self.gradients.items())
+        )
+        return struct.pack("<QB", self.base_version, len(self.gradients)) + b"".join(blocks)
+
+    def compute_digest(self) -> bytes:
+        return hashlib.blake2b(self.encode_payload(), digest_size=16).digest()[:SUBMISSION_DIGEST_SIZE]
+
+
+@dataclass(slots=True)
+class Query:
+    """Asks for the outcome of an earlier submission without sending it again."""
+
+    sequence: int
+    digest: bytes
+
+
+@dataclass(slots=True)
+class Fetch:
+    """Asks for consecutive parts of the update from `base_version` to `target_version`."""
+
+    base_version: int
+    target_version: int = LATEST_VERSION
+    first_part: int = 0
+    part_count: int = 1
+
+
+@dataclass(slots=True)
+class Request:
+    fingerprint: bytes
+    counter: int
+    """Rises with every request of an agent, retransmissions included."""
+    cookie: bytes = EMPTY_COOKIE
+    highest_version_seen: int = 0
+    fetch: Fetch | None = None
+    submission: Submission | None = None
+    queries: tuple[Query, ...] = ()
+    waits_for_outcome: bool = False
+    """Delay the reply until the submission's slot has been decided. Not allowed with `fetch`."""
+    recovers_sequence: bool = False
+    """Fill in `Reply.highest_sequence`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    sequence: int
+    code: OutcomeCode
+    value: int = 0
+    """The version if applied; the round of its slot if pending or paused; otherwise zero."""
+
+
+@dataclass(slots=True)
+class Schedule:
+    """The round clock and the agent's slots. Slots beyond the current window are predictions."""
+
+    round_index: int
+    round_milliseconds: int
+    remaining_milliseconds: int
+    window_rounds: int
+    max_version_lag: int
+    rotation_versions: int
+    slot_rounds: tuple[int, ...]
+
+
+@dataclass(slots=True)
+class UpdatePart:
+    base_version: int
+    """The requested base, or 0 if the coordinator does not have that version."""
+    target_version: int
+    policy_digest: bytes
+    part_count: int
+    part_index: int
+    data: bytes
+
+
+@dataclass(slots=True)
+class Reply:
+    cookie: bytes
+    schedule: Schedule
+    is_address_validated: bool = True
+    highest_sequence: int = 0
+    outcomes: tuple[Outcome, ...] = ()
+    part: UpdatePart | None = None
+
+
+@dataclass(slots=True)
+class Refusal:
+    reason: RefusalReason
+    cookie: bytes
+    value: int = 0
+    """The agent's highest counter if replayed; otherwise the milliseconds to wait before a retry."""
+
+
+def get_active_block(version: int, rotation_versions: int, block_count: int) -> int:
+    """Return the index of the block that the step from `version` to `version + 1` changes."""
+    return version // rotation_versions % block_count
