@@ -29,3 +29,8 @@ class LearningConfig(Section, frozen=True):
     algorithm: str = "default"
     episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 8
     discount: Annotated[float, Meta(gt=0, le=1)] = 0.9
+    step_size: Annotated[float, Meta(gt=0, le=100)] = 1.0
+    max_step_divergence: Annotated[float, Meta(gt=0, le=10)] = 0.02
+    """The largest mean KL divergence of a version from its parent."""
+    damping: Annotated[float, Meta(ge=1e-4, le=100)] = 0.1
+    """Added to the Fisher matrix, as a share of its mean eigenvalue."""

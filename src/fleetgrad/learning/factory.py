@@ -3,8 +3,11 @@
 from dataclasses import replace
 from pathlib import Path
 
-from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.envs.task import Task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.interface import Learner
+from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.weights import compute_parameter_digest, read_parameters
@@ -26,3 +29,9 @@ def create_basis(policy_config: PolicyConfig, task: Task) -> BlockBasis:
         return BlockBasis(spec)
     parameters = read_parameters(spec, Path(policy_config.initial_weights).expanduser())
     return BlockBasis(replace(spec, initial_weights_digest=compute_parameter_digest(parameters)), parameters)
+
+
+def create_learner(config: LearningConfig, basis: BlockBasis, task: Task, seed: int) -> Learner:
+    if config.algorithm not in ("default", "unfiltered"):
+        raise InputError(f"algorithm={config.algorithm!r} is unknown, expected 'default' or 'unfiltered'")
+    return NaturalGradientLearner(config, basis, task, seed, is_defended=config.algorithm == "default")

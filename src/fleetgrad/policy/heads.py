@@ -80,7 +80,7 @@ class GaussianHead:
 
     @staticmethod
     def _compute_means(outputs: FloatArray) -> FloatArray:
-        return MEAN_LIMIT * outputs / np.sqrt(1 + outputs**2)
+        return MEAN_LIMIT * outputs * (1 + outputs**2) ** -0.5
 
     @staticmethod
     def _compute_slopes(outputs: FloatArray) -> FloatArray:
