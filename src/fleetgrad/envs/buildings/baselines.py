@@ -13,14 +13,17 @@ from fleetgrad.envs.buildings.problem import ControlProblem
 class PrecoolingSchedule(NamedTuple):
     """A programmable thermostat that knows occupancy, the price peak and announced events."""
 
-    base_action: float = 0.4
-    vacant_action: float = 0.4
-    peak_action: float = 0.4
-    event_action: float = 0.4
+    night_action: float = 0.2
+    discount_action: float = -0.2
+    evening_action: float = 0.4
+    vacant_action: float = 0.3
+    peak_action: float = 0.5
+    event_action: float = 0.7
     peak_precooling_action: float = 0.0
-    event_precooling_action: float = 0.0
+    event_precooling_action: float = -0.4
+    event_precooling_in_peak_action: float = 0.2
     peak_precooling_hours: float = 3
-    event_precooling_hours: float = 3
+    event_precooling_hours: float = 6
     recovery_hours: float = 1
 
 
@@ -32,25 +35,34 @@ def _count_hours_until(is_selected: BoolArray) -> FloatArray:
 
 def create_precooling_planner(days: Days) -> Callable[[PrecoolingSchedule], FloatArray]:
     """Return a function from a schedule to its actions on `days`, with shape (24, rows)."""
-    until_peak = _count_hours_until(days.prices > (days.prices.min(axis=0) + days.prices.max(axis=0)) / 2)
+    lowest, highest = days.prices.min(axis=0), days.prices.max(axis=0)
+    is_discounted = days.prices < 0.9 * np.median(days.prices, axis=0)
+    until_peak = _count_hours_until(days.prices > lowest + 0.8 * (highest - lowest))
     until_event = np.where(
         days.events.announcement_hour <= HOURS, _count_hours_until(days.events.is_active), np.inf
     )
     until_occupied = _count_hours_until(days.is_occupied)
+    is_evening = np.isinf(until_peak)
 
     def plan_actions(schedule: PrecoolingSchedule) -> FloatArray:
         is_set_back = until_occupied > schedule.recovery_hours
+        is_before_event = until_event <= schedule.event_precooling_hours
         # The first rule that applies decides.
         rules = [
             (is_set_back & ((until_event == 0) | (until_peak == 0)), 1.0),
             (until_event == 0, schedule.event_action),
-            (until_event <= schedule.event_precooling_hours, schedule.event_precooling_action),
+            (is_discounted & ~is_evening, schedule.discount_action),
+            (is_before_event & (until_peak == 0), schedule.event_precooling_in_peak_action),
+            (is_before_event, schedule.event_precooling_action),
             (until_peak == 0, schedule.peak_action),
             (until_peak <= schedule.peak_precooling_hours, schedule.peak_precooling_action),
+            (is_set_back & is_evening, 1.0),
+            (is_evening, schedule.evening_action),
             (is_set_back, schedule.vacant_action),
         ]
         conditions, actions = zip(*rules, strict=True)
-        return np.select(conditions, actions, schedule.base_action)
+        planned: FloatArray = np.select(conditions, actions, schedule.night_action)
+        return planned
 
     return plan_actions
 

@@ -46,7 +46,7 @@ def draw_weather(episode_keys: Keys, mismatch: float, diversity: float) -> Weath
     """Draw a summer day: a daily cycle plus a random walk. The mismatched model is cooler and flatter."""
     draws = draw_uniform(episode_keys, 5 + 2 * HOUR_COUNT, WEATHER_STREAM) * diversity
     clearness = 0.7 + 0.3 * draws[0]
-    mean = 27.0 - mismatch + (2.5 + 0.5 * mismatch) * (draws[1] + draws[2])
+    mean = 27.5 - mismatch + (2.5 + 0.5 * mismatch) * (draws[1] + draws[2])
     amplitude = 2.5 - mismatch + 4.0 * clearness + 1.5 * draws[3]
     cycle = np.cos((HOURS - 15 - draws[4]) * (2 * np.pi / HOUR_COUNT))
     temperature = mean + amplitude * cycle + 0.35 * np.cumsum(draws[5:-HOUR_COUNT], axis=0)
@@ -65,18 +65,23 @@ def draw_forecast(weather: Weather, episode_keys: Keys) -> Weather:
 
 
 def draw_prices(member_keys: Keys, mismatch: float, diversity: float) -> FloatArray:
-    """Draw each member's time-of-use plan: 4 to 6 afternoon hours at 2 to 4 times the off-peak price."""
-    draws = draw_uniform(member_keys, 4, TARIFF_STREAM) * diversity
+    """Draw each member's time-of-use plan: 4 to 6 afternoon hours at 1.2 to 4 times the base price.
+
+    A third of the plans also discount the night, and a third the late morning, when solar output is high.
+    """
+    draws = draw_uniform(member_keys, 5, TARIFF_STREAM) * diversity
     is_peak = _select_hours(15.5 - 0.5 * mismatch + (2 + 0.5 * mismatch) * draws[0], 5 + 1.5 * draws[1])
-    peak_ratio = 3 - 0.3 * mismatch + (1 + 0.3 * mismatch) * draws[2]
-    prices: FloatArray = (0.12 + 0.02 * draws[3]) * np.where(is_peak, peak_ratio, 1.0)
+    peak_ratio = (2.2 - 0.2 * mismatch) * 1.82 ** draws[2]
+    is_discounted = _select_hours(np.where(draws[4] < 0, 0.0, 8.0), 6.0 * (np.abs(draws[4]) > 1 / 3))
+    ratios = np.where(is_peak, peak_ratio, np.where(is_discounted, 0.6, 1.0))
+    prices: FloatArray = (0.15 + 0.03 * draws[3]) * ratios
     return prices
 
 
 def draw_events(weather: Weather, episode_keys: Keys, diversity: float) -> Events:
     """Draw at most one event of 2 to 4 hours, announced 3 to 12 hours ahead, more often on hot days."""
     draws = draw_uniform(episode_keys, 4, EVENT_STREAM) * diversity
-    probability = np.clip(0.4 + 0.06 * (weather.temperature.max(axis=0) - 32.5), 0.1, 0.9)
+    probability = np.clip(0.4 + 0.06 * (weather.temperature.max(axis=0) - 33.0), 0.1, 0.9)
     start_hour = np.rint(16 + 2.5 * draws[0])
     hour_count = (3 + 1.5 * draws[1]) * ((draws[2] + 1) / 2 < probability)
     return Events(_select_hours(start_hour, hour_count), start_hour - np.rint(7.5 + 5 * draws[3]))

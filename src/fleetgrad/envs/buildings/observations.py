@@ -18,24 +18,23 @@ OBSERVATION_SCHEMA: dict[str, tuple[str, float, float]] = {
     "outdoor_temperature_in_3h": ("K above preferred, forecast", 3.5, 5.0),
     "maximum_outdoor_temperature": ("K above preferred, forecast for the day", 9.0, 4.0),
     "irradiance": ("kW/m2, forecast", 0.25, 0.3),
-    "irradiance_in_3h": ("kW/m2, forecast", 0.25, 0.3),
-    **{
-        name: ("price over the day's mean absolute price", 1.0, 0.7)
-        for name in ("price", "price_in_1h", "price_in_2h", "price_in_4h")
-    },
+    **dict.fromkeys(
+        ("price", "price_in_1h", "price_in_2h", "price_in_4h"),
+        ("price over the day's mean absolute price", 1.0, 0.7),
+    ),
     "peak_price": ("the day's highest price over its mean absolute price", 2.0, 0.6),
-    **{
-        name: ("1 if an announced event covers that hour", 0.0, 0.5)
-        for name in ("event", "event_in_1h", "event_in_2h", "event_in_4h")
-    },
+    **dict.fromkeys(
+        ("event", "event_in_1h", "event_in_2h", "event_in_4h"),
+        ("1 if an announced event covers that hour", 0.0, 0.5),
+    ),
     "remaining_event_hours": ("announced event hours until midnight", 0.0, 2.0),
-    **{
-        name: ("1 if scheduled as occupied", 0.7, 0.5)
-        for name in ("occupied", "occupied_in_1h", "occupied_in_3h")
-    },
-    "cooling_capacity": ("ln(W/m2)", 3.9, 0.4),
-    "estimated_heat_loss": ("ln(W/K/m2)", 0.4, 0.6),
-    "estimated_capacitance": ("ln(Wh/K/m2)", 4.7, 0.4),
+    **dict.fromkeys(
+        ("occupied", "occupied_in_1h", "occupied_in_3h"), ("1 if scheduled as occupied", 0.7, 0.5)
+    ),
+    "comfort_priority": ("ln(multiplier on the discomfort weight)", 0.0, 0.8),
+    "cooling_capacity": ("ln(W/m2)", 4.2, 0.4),
+    "estimated_heat_loss": ("ln(W/K/m2)", 0.8, 0.6),
+    "estimated_capacitance": ("ln(Wh/K/m2)", 4.4, 0.4),
 }
 OBSERVATION_NAMES = tuple(OBSERVATION_SCHEMA)
 
@@ -70,12 +69,13 @@ class Observer:
             days.weather.temperature - preferred,
             *_look_ahead(forecast_temperature, (3,)),
             forecast_temperature.max(axis=0),
-            *_look_ahead(days.forecast.irradiance, (0, 3)),
+            days.forecast.irradiance,
             *_look_ahead(relative_prices, (0, 1, 2, 4)),
             relative_prices.max(axis=0),
             *(values * is_announced for values in _look_ahead(events, (0, 1, 2, 4))),
             np.cumsum(events[::-1], axis=0)[::-1] * is_announced,
             *_look_ahead(days.is_occupied.astype(np.float64), (0, 1, 3)),
+            np.log(nameplate.comfort_priority),
             np.log(nameplate.cooling_capacity * per_area),
             np.log(nameplate.estimated_heat_loss * per_area),
             np.log(nameplate.estimated_capacitance * per_area),

@@ -26,11 +26,11 @@ class BuildingType(NamedTuple):
 
 
 BUILDING_TYPES = {
-    "modern_house": BuildingType(0.25, 160, 2.0, 16.4, 0.53, 13.3, 24.4, 2.5, 0.6, 1.4, 0.5, 8, 9),
-    "older_house": BuildingType(0.27, 170, 2.4, 20.0, 0.35, 3.0, 9.0, 3.5, 0.6, 1.3, 0.4, 8, 9),
-    "timber_house": BuildingType(0.18, 130, 1.4, 8.0, 0.80, 6.0, 10.0, 2.8, 0.5, 1.3, 0.5, 8, 9),
-    "apartment": BuildingType(0.15, 80, 1.0, 10.0, 0.80, 14.0, 22.0, 1.5, 0.4, 1.4, 0.6, 8, 10),
-    "small_office": BuildingType(0.10, 250, 3.2, 26.0, 0.30, 5.0, 8.0, 4.0, 2.2, 1.2, 1.0, 18, 14),
+    "modern_house": BuildingType(0.22, 160, 2.0, 16.4, 0.53, 13.3, 24.4, 3.0, 0.7, 1.4, 0.5, 8, 9),
+    "older_house": BuildingType(0.23, 170, 2.4, 14.0, 0.60, 1.8, 5.6, 4.5, 0.7, 1.3, 0.4, 8, 9),
+    "timber_house": BuildingType(0.25, 150, 1.4, 6.0, 0.90, 3.0, 6.0, 4.0, 0.7, 1.3, 0.5, 8, 9),
+    "apartment": BuildingType(0.15, 80, 0.9, 8.0, 1.00, 12.0, 16.0, 2.5, 0.5, 1.4, 0.6, 8, 10),
+    "small_office": BuildingType(0.10, 250, 3.0, 18.0, 0.45, 3.0, 5.0, 6.0, 3.0, 1.2, 1.0, 18, 14),
     # The unusual minority: honest buildings whose gradients differ from the majority's.
     "glazed_studio": BuildingType(0.025, 110, 0.9, 4.0, 1.10, 5.0, 6.0, 7.0, 0.7, 0.8, 1.0, 20, 13),
     "night_workshop": BuildingType(0.025, 260, 3.5, 45.0, 0.20, 2.0, 6.0, 1.0, 3.5, 1.5, 1.0, 7, 13),
@@ -48,6 +48,7 @@ class Nameplate:
     """What a controller knows about its building. Each field has shape (rows,)."""
 
     preferred_temperature: FloatArray  # °C, the centre of the comfort band
+    comfort_priority: FloatArray  # the occupants' multiplier on the discomfort weight
     floor_area: FloatArray  # m²
     cooling_capacity: FloatArray  # kW of heat at 35 °C outdoors
     estimated_heat_loss: FloatArray  # kW/K
@@ -103,6 +104,7 @@ def draw_buildings(member_keys: Keys, mismatch: float, diversity: float) -> Buil
     return Buildings(
         nameplate=Nameplate(
             preferred_temperature=23.5 + draws[10],
+            comfort_priority=4.0 ** draws[17],
             floor_area=typical.floor_area * size,
             cooling_capacity=design_load * typical.sizing_factor * (1 + 0.15 * draws[11]),
             estimated_heat_loss=heat_loss * factors[12],

@@ -42,8 +42,10 @@ class ControlProblem:
         self.terminal_prices = reward.cost_weight * self.stored_heat_price * self.model.capacitances
         # Trapezoid rule: the temperature at the end of an hour also starts the next one.
         self.occupied_hours = 0.5 * days.is_occupied + 0.5 * np.roll(days.is_occupied, -1, axis=0)
-        area_ratio = buildings.nameplate.floor_area / REFERENCE_FLOOR_AREA
-        self.discomfort_prices = reward.discomfort_weight * area_ratio * self.occupied_hours
+        importance = (
+            buildings.nameplate.comfort_priority * buildings.nameplate.floor_area / REFERENCE_FLOOR_AREA
+        )
+        self.discomfort_prices = reward.discomfort_weight * importance * self.occupied_hours
 
     def advance_hour(self, hour: int, state: FloatArray, actions: FloatArray) -> Transition:
         """Cool at the constant power that reaches the setpoint at the end of the hour, within capacity."""
