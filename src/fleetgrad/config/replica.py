@@ -1,0 +1,184 @@
+"""The files that `fleetgrad cluster init` writes: one per replica, administrator and fleet."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fleetgrad.config.files import Section, convert_table, read_toml
+from fleetgrad.errors import InputError
+
+REPLICA_COUNTS = (3, 5)
+MAX_GATEWAY_WORKER_COUNT = 32
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+ReplicaName = Annotated[str, msgspec.Meta(pattern="^[a-z][a-z0-9-]{0,31}$")]
+
+
+def format_url(host: str, port: int, scheme: str = "https") -> str:
+    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+
+
+class ReplicaAddress(Section, frozen=True):
+    """The host and ports of one replica. All ports but the agents' and `metrics_port` use mutual TLS."""
+
+    name: ReplicaName
+    host: str
+    agent_udp_port: Port
+    agent_http_port: Port
+    admin_port: Port
+    metrics_port: Port
+    supervisor_port: Port
+    archiver_port: Port
+    etcd_client_port: Port
+    etcd_peer_port: Port
+    gateway_ports: tuple[Port, ...]
+    """The internal port of each gateway worker."""
+
+    def format_url(self, port: int, scheme: str = "https") -> str:
+        return format_url(self.host, port, scheme)
+
+
+class ReplicaConfig(Section, frozen=True):
+    """The contents of `replica.toml`."""
+
+    name: ReplicaName
+    listen_host: str
+    gateway_worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GATEWAY_WORKER_COUNT)]
+    replicas: tuple[ReplicaAddress, ...]
+    data_directory: str = "data"
+    credentials_directory: str = "credentials"
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
+    """etcd's election timeout. It must be at least ten round trips between replicas."""
+    retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
+    """The number of entries that stay in etcd after a majority of archives have synced them."""
+    format_version: Literal[1] = 1
+
+    def __post_init__(self) -> None:
+        names = [replica.name for replica in self.replicas]
+        if len(names) not in REPLICA_COUNTS or len(set(names)) != len(names):
+            raise ValueError(f"replicas={names} must be 3 or 5 distinct names")
+        if self.name not in names:
+            raise ValueError(f"name={self.name!r} is not one of replicas={names}")
+        if len(self.address.gateway_ports) != self.gateway_worker_count:
+            raise ValueError(
+                f"gateway_ports={list(self.address.gateway_ports)} must have one port for each of "
+                f"gateway_worker_count={self.gateway_worker_count} workers"
+            )
+
+    @property
+    def address(self) -> ReplicaAddress:
+        return next(replica for replica in self.replicas if replica.name == self.name)
+
+    @property
+    def peers(self) -> tuple[ReplicaAddress, ...]:
+        return tuple(replica for replica in self.replicas if replica.name != self.name)
+
+    @property
+    def majority_count(self) -> int:
+        return len(self.replicas) // 2 + 1
+
+    @property
+    def data_path(self) -> Path:
+        return Path(self.data_directory)
+
+    @property
+    def credentials_path(self) -> Path:
+        return Path(self.credentials_directory)
+
+    @property
+    def archive_path(self) -> Path:
+        return self.data_path / "archive" / "archive.sqlite"
+
+    @property
+    def etcd_path(self) -> Path:
+        return self.data_path / "etcd"
+
+    def format_local_url(self, port: int, scheme: str = "https") -> str:
+        """Return the URL at which a process of this replica reaches the replica's own `port`."""
+        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen_host, self.listen_host)
+        return format_url(host, port, scheme)
+
+
+class AdministratorConfig(Section, frozen=True):
+    """The contents of `administrator.toml`."""
+
+    replicas: tuple[ReplicaAddress, ...]
+    credentials_directory: str = "credentials"
+    format_version: Literal[1] = 1
+
+    @property
+    def credentials_path(self) -> Path:
+        return Path(self.credentials_directory)
+
+
+class AgentEndpoint(Section, frozen=True):
+    name: str
+    host: str
+    udp_port: Port
+    http_port: Port
+
+
+class Endpoints(Section, frozen=True):
+    """The contents of `endpoints.json`, the public file for controllers."""
+
+    server_public_key: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+    """The X25519 public key, in hexadecimal."""
+    replicas: tuple[AgentEndpoint, ...]
+    format_version: Literal[1] = 1
+
+
+class ClusterLayout(msgspec.Struct, frozen=True):
+    """The paths inside a directory that `fleetgrad cluster init` wrote."""
+
+    directory: Path
+
+    @property
+    def administrator_config_path(self) -> Path:
+        return self.directory / "administrator" / "administrator.toml"
+
+    @property
+    def authority_path(self) -> Path:
+        return self.directory / "authority"
+
+    @property
+    def endpoints_path(self) -> Path:
+        return self.directory / "endpoints.json"
+
+    def get_replica_config_path(self, name: str) -> Path:
+        return self.directory / name / "replica.toml"
+
+
+def _resolve_directory(config_path: Path, directory: str) -> str:
+    return str((config_path.parent / directory).absolute())
+
+
+def load_replica_config(path: Path) -> ReplicaConfig:
+    """Read `replica.toml`. Relative directories are resolved against the file's directory."""
+    config = convert_table(read_toml(path), ReplicaConfig, str(path))
+    return msgspec.structs.replace(
+        config,
+        data_directory=_resolve_directory(path, config.data_directory),
+        credentials_directory=_resolve_directory(path, config.credentials_directory),
+    )
+
+
+def load_administrator_config(path: Path) -> AdministratorConfig:
+    """Read `administrator.toml`. `path` is the file, its directory or the cluster directory."""
+    if path.is_dir():
+        file_path = path / "administrator.toml"
+        path = file_path if file_path.exists() else ClusterLayout(path).administrator_config_path
+    config = convert_table(read_toml(path), AdministratorConfig, str(path))
+    return msgspec.structs.replace(
+        config, credentials_directory=_resolve_directory(path, config.credentials_directory)
+    )
+
+
+def load_endpoints(path: Path) -> Endpoints:
+    """Read `endpoints.json`. `path` is the file or the cluster directory."""
+    if path.is_dir():
+        path = ClusterLayout(path).endpoints_path
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Endpoints)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: {error}") from error

@@ -1,0 +1,1 @@
+"""Replication and recovery: cluster creation, supervision, the archiver and the learner election."""

@@ -1,0 +1,62 @@
+"""SSL contexts for the credentials that `fleetgrad cluster init` creates.
+
+There are two private certificate authorities. Internal ports and etcd trust only the replica authority; the
+admin port also trusts the administrator authority. Any certificate of the replica authority identifies a
+replica of this cluster, so clients verify the chain and not the host name.
+"""
+
+import ssl
+from pathlib import Path
+
+from fleetgrad.config.replica import AdministratorConfig, ReplicaConfig
+from fleetgrad.errors import InputError
+
+CERTIFICATE_FILE = "certificate.pem"
+PRIVATE_KEY_FILE = "private-key.pem"
+REPLICA_AUTHORITY_FILE = "replica-authority.pem"
+ADMINISTRATOR_AUTHORITY_FILE = "administrator-authority.pem"
+SERVER_KEY_FILE = "server-key.x25519"
+SERVER_KEY_BYTES = 32
+
+
+def _create_context(protocol: ssl._SSLMethod, directory: Path, *authority_files: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    try:
+        context.load_cert_chain(directory / CERTIFICATE_FILE, directory / PRIVATE_KEY_FILE)
+        for authority_file in authority_files:
+            context.load_verify_locations(directory / authority_file)
+    except OSError as error:
+        raise InputError(f"cannot load credentials_directory={directory}: {error}") from error
+    return context
+
+
+def create_client_context(config: ReplicaConfig | AdministratorConfig) -> ssl.SSLContext:
+    """Return the context with which a replica or an administrator connects to replicas."""
+    return _create_context(ssl.PROTOCOL_TLS_CLIENT, config.credentials_path, REPLICA_AUTHORITY_FILE)
+
+
+def create_internal_server_context(config: ReplicaConfig) -> ssl.SSLContext:
+    """Return the context of a port that only replicas may use."""
+    return _create_context(ssl.PROTOCOL_TLS_SERVER, config.credentials_path, REPLICA_AUTHORITY_FILE)
+
+
+def create_admin_server_context(config: ReplicaConfig) -> ssl.SSLContext:
+    """Return the context of the admin port, which administrators and replicas may use."""
+    return _create_context(
+        ssl.PROTOCOL_TLS_SERVER, config.credentials_path, REPLICA_AUTHORITY_FILE, ADMINISTRATOR_AUTHORITY_FILE
+    )
+
+
+def load_server_private_key(config: ReplicaConfig) -> bytes:
+    """Return the X25519 private key of the agent protocol, which all replicas share."""
+    path = config.credentials_path / SERVER_KEY_FILE
+    try:
+        key = path.read_bytes()
+    except OSError as error:
+        raise InputError(f"cannot read the server key: {error}") from error
+    if len(key) != SERVER_KEY_BYTES:
+        raise InputError(f"{path} has {len(key)} bytes, expected {SERVER_KEY_BYTES}")
+    return key

@@ -1,0 +1,176 @@
+"""The replicated sequence of entries, stored in etcd.
+
+`head` holds the index of the last entry, and `entries/<index>` holds each entry that is not yet trimmed.
+An entry and the head change in one compare-and-swap, so an index is assigned once and never rewritten.
+Comparisons use values, never etcd revisions, leases or clocks.
+"""
+
+import struct
+import zlib
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.storage.etcd_client import (
+    EtcdClient,
+    EtcdError,
+    NoQuorumError,
+    build_comparison,
+    build_delete,
+    build_get,
+    build_put,
+)
+
+__all__ = [
+    "KEY_PREFIX",
+    "MAX_ENTRY_BYTES",
+    "CommitLog",
+    "CorruptEntryError",
+    "EtcdError",
+    "LogBounds",
+    "NoQuorumError",
+    "TrimmedError",
+]
+
+MAX_ENTRY_BYTES = 1 << 20
+KEY_PREFIX = b"/fleetgrad/v1/"
+
+_HEAD_KEY = KEY_PREFIX + b"head"
+_ABSENT_KEY = KEY_PREFIX + b"absent"
+_END_INDEX = 10**19
+_CHECKSUM = struct.Struct("<I")
+
+
+class TrimmedError(FleetgradError):
+    """The entry is no longer in etcd. A majority of archives hold it."""
+
+
+class CorruptEntryError(FleetgradError):
+    """The local etcd member returned an entry that fails its checksum."""
+
+
+class LogBounds(NamedTuple):
+    """etcd holds the entries in (`trim_index`, `head_index`]."""
+
+    trim_index: int
+    head_index: int
+
+
+def _encode_index(index: int) -> bytes:
+    return b"%020d" % index
+
+
+def _encode_entry_key(index: int) -> bytes:
+    return KEY_PREFIX + b"entries/" + _encode_index(index)
+
+
+def _compute_checksum(index: int, entry: bytes) -> bytes:
+    """etcd checksums its write-ahead log, but not the database file that serves reads."""
+    return _CHECKSUM.pack(zlib.crc32(entry, zlib.crc32(_encode_index(index))))
+
+
+class CommitLog:
+    def __init__(self, etcd: EtcdClient) -> None:
+        self.etcd = etcd
+
+    async def initialize(self, head_index: int, timeout_seconds: float = 1.0) -> None:
+        """Start a new log after the `head_index` entries that every archive already holds.
+
+        This has no effect on a log that is already initialized.
+        """
+        await self.etcd.run_transaction(
+            build_comparison(_HEAD_KEY, None),
+            [build_put(_HEAD_KEY, _encode_index(head_index))],
+            [],
+            timeout_seconds,
+        )
+
+    async def append(self, index: int, entry: bytes, timeout_seconds: float = 5.0) -> bool:
+        """Store `entry` at `index` if the head is `index - 1`.
+
+        Returns:
+            True if a majority of replicas have stored exactly `entry` at `index`, through this call or an
+            earlier one. False if `index` holds another entry, or the head is below `index - 1`.
+
+        Raises:
+            NoQuorumError: The outcome is unknown. Repeat the call, or read the log.
+            TrimmedError: `index` was assigned long ago. Only an archive shows to which entry.
+        """
+        if len(entry) > MAX_ENTRY_BYTES:
+            raise InputError(f"entry at index={index} has {len(entry)} bytes; the limit is {MAX_ENTRY_BYTES}")
+        key = _encode_entry_key(index)
+        value = _compute_checksum(index, entry) + entry
+        response = await self.etcd.run_transaction(
+            build_comparison(_HEAD_KEY, _encode_index(index - 1)),
+            [build_put(key, value), build_put(_HEAD_KEY, _encode_index(index))],
+            [build_get(_HEAD_KEY), build_get(key)],
+            timeout_seconds,
+        )
+        if response.succeeded:
+            return True
+        stored_value = response.get_value(1)
+        if stored_value is None and index <= int(response.get_value(0) or 0):
+            raise TrimmedError(f"the entry at index={index} is trimmed")
+        return stored_value == value
+
+    async def confirm_head(self, timeout_seconds: float = 1.0) -> int:
+        """Return an index at least as high as that of every entry committed before this call.
+
+        etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable read with stale data after a process
+        pause. The put below is never executed, but its presence sends the transaction through Raft.
+
+        Raises:
+            NoQuorumError: This replica is not a voter in contact with a majority.
+        """
+        response = await self.etcd.run_transaction(
+            build_comparison(_ABSENT_KEY, None),
+            [build_get(_HEAD_KEY)],
+            [build_put(_ABSENT_KEY, b"")],
+            timeout_seconds,
+        )
+        head_value = response.get_value(0)
+        if head_value is None:
+            raise NoQuorumError("the commit log is not initialized yet")
+        return int(head_value)
+
+    async def read_entries(self, first_index: int, max_count: int) -> list[bytes]:
+        """Return up to `max_count` committed entries from `first_index` on. The local member may lag.
+
+        Raises:
+            TrimmedError, CorruptEntryError, EtcdError
+        """
+        response = await self.etcd.read_local(
+            build_get(_HEAD_KEY),
+            build_get(_encode_entry_key(first_index), _encode_entry_key(first_index + max_count)),
+        )
+        pairs = response.get_pairs(1)
+        if first_index <= int(response.get_value(0) or 0) and (
+            not pairs or pairs[0].key != _encode_entry_key(first_index)
+        ):
+            raise TrimmedError(f"the entry at first_index={first_index} is trimmed")
+        entries = []
+        for index, pair in enumerate(pairs, first_index):
+            checksum, entry = pair.value[: _CHECKSUM.size], pair.value[_CHECKSUM.size :]
+            if checksum != _compute_checksum(index, entry):
+                raise CorruptEntryError(f"the entry at index={index} in {self.etcd.url} fails its checksum")
+            entries.append(entry)
+        return entries
+
+    async def read_bounds(self) -> LogBounds:
+        """Return the local member's bounds, which may lag. Both are 0 before `initialize`."""
+        response = await self.etcd.read_local(
+            build_get(_HEAD_KEY),
+            build_get(_encode_entry_key(0), _encode_entry_key(_END_INDEX), limit=1, keys_only=True),
+        )
+        head_index = int(response.get_value(0) or 0)
+        pairs = response.get_pairs(1)
+        return LogBounds(int(pairs[0].key.rpartition(b"/")[2]) - 1 if pairs else head_index, head_index)
+
+    def watch_head(self) -> AsyncIterator[None]:
+        """Yield once, and then whenever the local member has applied an append."""
+        return self.etcd.watch_key(_HEAD_KEY)
+
+    async def trim_entries(self, last_index: int) -> None:
+        """Delete the entries up to `last_index`, which a majority of archives must have synced."""
+        operation = build_delete(_encode_entry_key(0), _encode_entry_key(last_index + 1))
+        await self.etcd.call("kv/txn", {"success": [operation]}, dict)

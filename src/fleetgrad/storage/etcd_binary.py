@@ -1,0 +1,51 @@
+"""Locating the etcd executable, and installing it on first use."""
+
+import fcntl
+import logging
+import os
+import shutil
+from pathlib import Path
+
+from fleetgrad.errors import FleetgradError
+
+_PACKAGE_SPECIFICATION = "etcd >=3.4,<3.7"
+
+logger = logging.getLogger(__name__)
+
+
+async def find_etcd_binary() -> Path:
+    """Return the etcd on `PATH`, otherwise conda-forge's, installed into the user's cache directory.
+
+    Concurrent first calls from several processes install it once; the others block until it is done.
+    """
+    if executable := shutil.which("etcd"):
+        return Path(executable)
+    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fleetgrad"
+    prefix = cache_directory / "etcd"
+    if not prefix.exists():
+        try:
+            await _install_etcd(prefix)
+        except Exception as error:  # py-rattler's exceptions have no common base class.
+            raise FleetgradError(
+                f"etcd is not on PATH, and installing it from conda-forge into {prefix} failed: {error}. "
+                "Install etcd 3.4 or newer (on Debian: apt-get install etcd-server)."
+            ) from error
+    return prefix / "bin" / "etcd"
+
+
+async def _install_etcd(prefix: Path) -> None:
+    import rattler
+
+    prefix.parent.mkdir(parents=True, exist_ok=True)
+    with prefix.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if prefix.exists():
+            return
+        logger.info("installing etcd from conda-forge into %s", prefix)
+        staging_prefix = prefix.with_suffix(".partial")
+        shutil.rmtree(staging_prefix, ignore_errors=True)
+        records = await rattler.solve(
+            ["conda-forge"], [_PACKAGE_SPECIFICATION], virtual_packages=rattler.VirtualPackage.detect()
+        )
+        await rattler.install(records, staging_prefix, show_progress=False)
+        staging_prefix.rename(prefix)

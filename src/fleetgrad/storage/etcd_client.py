@@ -1,0 +1,221 @@
+"""A client for the JSON gateway of one etcd member (versions 3.4 to 3.6).
+
+The gateway encodes bytes as Base64 and 64-bit integers as strings, and omits fields with default values.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from fleetgrad.errors import FleetgradError
+
+Response = TypeVar("Response")
+Operation = dict[str, Any]
+
+REQUEST_TIMEOUT_SECONDS = 2.0
+_RETRY_INTERVAL_SECONDS = 0.2
+_MIN_TRANSFER_BYTES_PER_SECOND = 2_000_000
+
+
+class EtcdError(FleetgradError):
+    """A request failed or timed out. A write may still take effect later."""
+
+
+class NoQuorumError(EtcdError):
+    """A majority of replicas did not confirm a transaction in time. It may still take effect later."""
+
+
+class KeyValue(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class ResponseHeader(msgspec.Struct):
+    member_id: int = 0
+    revision: int = 0
+
+
+class RangeResponse(msgspec.Struct):
+    kvs: list[KeyValue] = []
+
+
+class OperationResponse(msgspec.Struct):
+    response_range: RangeResponse = msgspec.field(default_factory=RangeResponse)
+
+
+class TransactionResponse(msgspec.Struct):
+    header: ResponseHeader
+    succeeded: bool = False
+    responses: list[OperationResponse] = []
+
+    def get_pairs(self, operation_index: int) -> list[KeyValue]:
+        return self.responses[operation_index].response_range.kvs
+
+    def get_value(self, operation_index: int) -> bytes | None:
+        pairs = self.get_pairs(operation_index)
+        return pairs[0].value if pairs else None
+
+
+class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
+    id: int
+    peer_urls: list[str]
+    name: str = ""
+    """Empty until the member has started."""
+    is_learner: bool = False
+
+
+class _MembersResponse(msgspec.Struct):
+    members: list[Member]
+
+
+class MemberStatus(msgspec.Struct, rename="camel"):
+    header: ResponseHeader
+    leader: int = 0
+    db_size: int = 0
+    db_size_in_use: int = 0
+    is_learner: bool = False
+
+
+def build_get(key: bytes, end_key: bytes = b"", limit: int = 0, keys_only: bool = False) -> Operation:
+    """Read `key`, or the keys in [`key`, `end_key`).
+
+    A transaction with a put in either branch goes through Raft, so its reads are linearizable. Any other
+    transaction reads the member's local state, which is committed but can be stale.
+    """
+    request = {"key": key, "range_end": end_key, "limit": limit, "keys_only": keys_only, "serializable": True}
+    return {"request_range": request}
+
+
+def build_put(key: bytes, value: bytes) -> Operation:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def build_delete(key: bytes, end_key: bytes) -> Operation:
+    return {"request_delete_range": {"key": key, "range_end": end_key}}
+
+
+def build_comparison(key: bytes, expected_value: bytes | None) -> Operation:
+    """Test that `key` has `expected_value`, or is absent if `expected_value` is None."""
+    if expected_value is None:
+        return {"key": key, "target": "VERSION", "result": "EQUAL", "version": 0}
+    return {"key": key, "target": "VALUE", "result": "EQUAL", "value": expected_value}
+
+
+class EtcdClient:
+    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+        self._session = session
+        self.url = url
+
+    async def read_local(self, *operations: Operation) -> TransactionResponse:
+        """Run read operations atomically on this member's local state, without a quorum."""
+        return await self.call("kv/txn", {"success": operations}, TransactionResponse)
+
+    async def run_transaction(
+        self,
+        comparison: Operation,
+        on_success: Sequence[Operation],
+        on_failure: Sequence[Operation],
+        timeout_seconds: float,
+    ) -> TransactionResponse:
+        """Run an idempotent transaction, and return the first response of any attempt.
+
+        etcd does not resend a proposal that it forwarded to a dead leader, so further attempts start at a
+        short interval. Earlier attempts keep running, so that a slow cluster still answers one of them.
+        """
+        body = msgspec.json.encode({"compare": [comparison], "success": on_success, "failure": on_failure})
+        interval_seconds = _RETRY_INTERVAL_SECONDS + len(body) / _MIN_TRANSFER_BYTES_PER_SECOND
+        loop = asyncio.get_running_loop()
+        first_response: asyncio.Future[TransactionResponse] = loop.create_future()
+        last_error = "no response"
+
+        async def run_attempt() -> None:
+            nonlocal last_error
+            try:
+                response = await self._post("kv/txn", body, TransactionResponse, None)
+            except EtcdError as error:
+                last_error = str(error)
+            else:
+                if not first_response.done():
+                    first_response.set_result(response)
+
+        deadline = loop.time() + timeout_seconds
+        attempts = []
+        try:
+            while (remaining_seconds := deadline - loop.time()) > 0:
+                attempts.append(loop.create_task(run_attempt()))
+                await asyncio.wait([first_response], timeout=min(interval_seconds, remaining_seconds))
+                if first_response.done():
+                    return first_response.result()
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        raise NoQuorumError(f"no quorum within timeout_seconds={timeout_seconds}: {last_error}")
+
+    async def watch_key(self, key: bytes) -> AsyncIterator[None]:
+        """Yield when the watch starts and after each later change of `key`, until the connection ends."""
+        body = msgspec.json.encode({"create_request": {"key": key}})
+        try:
+            async with self._session.post(
+                f"{self.url}/v3/watch", data=body, timeout=aiohttp.ClientTimeout()
+            ) as response:
+                async for _ in response.content.iter_any():
+                    yield
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"{self.url}/v3/watch: {error!r}") from error
+
+    async def get_status(self) -> MemberStatus:
+        return await self.call("maintenance/status", {}, MemberStatus)
+
+    async def list_members(self) -> list[Member]:
+        """Return the membership that this member has applied."""
+        return (await self.call("cluster/member/list", {}, _MembersResponse)).members
+
+    async def add_learner(self, peer_url: str) -> list[Member]:
+        """Add a non-voting member, and return the new membership."""
+        request = {"peerURLs": [peer_url], "isLearner": True}
+        return (await self.call("cluster/member/add", request, _MembersResponse)).members
+
+    async def promote_learner(self, member_id: int) -> None:
+        await self.call("cluster/member/promote", {"ID": str(member_id)}, dict)
+
+    async def remove_member(self, member_id: int) -> None:
+        await self.call("cluster/member/remove", {"ID": str(member_id)}, dict)
+
+    async def set_peer_url(self, member_id: int, peer_url: str) -> None:
+        await self.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [peer_url]}, dict)
+
+    async def compact_history(self, revision: int) -> None:
+        await self.call("kv/compaction", {"revision": revision}, dict)
+
+    async def defragment_database(self) -> None:
+        await self.call("maintenance/defragment", {}, dict, timeout_seconds=60)
+
+    async def call(
+        self,
+        path: str,
+        request: dict[str, Any],
+        schema: type[Response],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> Response:
+        """Send one request to `/v3/<path>`, without retries."""
+        return await self._post(path, msgspec.json.encode(request), schema, timeout_seconds)
+
+    async def _post(
+        self, path: str, body: bytes, schema: type[Response], timeout_seconds: float | None
+    ) -> Response:
+        url = f"{self.url}/v3/{path}"
+        try:
+            async with self._session.post(
+                url, data=body, timeout=aiohttp.ClientTimeout(total=timeout_seconds)
+            ) as response:
+                content = await response.read()
+            if response.status != 200:
+                raise EtcdError(
+                    f"{url}: status={response.status}: {content.decode(errors='replace').strip()}"
+                )
+            return msgspec.json.decode(content, type=schema, strict=False)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise EtcdError(f"{url}: {type(error).__name__}: {error}") from error
