@@ -10,7 +10,7 @@ from fleetgrad.config.files import Section
 WindowRounds = Annotated[int, Meta(ge=1, le=120)]
 
 
-class CoordinatorConfig(Section):
+class CoordinatorConfig(Section, frozen=True):
     round_seconds: Annotated[float, Meta(ge=0.001, le=86_400)] = 30.0
     time_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
     """Fleet seconds per wall-clock second. Above 1 only for simulated fleets."""
@@ -31,10 +31,11 @@ class CoordinatorConfig(Section):
     def __post_init__(self) -> None:
         if self.rotation_versions < self.max_version_lag:
             raise ValueError(
-                f"rotation_versions={self.rotation_versions} is below max_version_lag={self.max_version_lag}, "
-                "so a gradient could outlive two blocks"
+                f"rotation_versions={self.rotation_versions} is below "
+                f"max_version_lag={self.max_version_lag}, so a gradient could outlive two blocks"
             )
         if self.min_window_rounds > self.max_window_rounds:
             raise ValueError(
-                f"min_window_rounds={self.min_window_rounds} exceeds max_window_rounds={self.max_window_rounds}"
+                f"min_window_rounds={self.min_window_rounds} exceeds "
+                f"max_window_rounds={self.max_window_rounds}"
             )

@@ -16,7 +16,7 @@ from fleetgrad.errors import InputError
 Count = Annotated[int, Meta(ge=1)]
 
 
-class JobConfig(Section):
+class JobConfig(Section, frozen=True):
     """What a cluster trains. It is committed in the first entry of the log."""
 
     environment: EnvironmentConfig = field(default_factory=EnvironmentConfig)
@@ -25,7 +25,7 @@ class JobConfig(Section):
     coordinator: CoordinatorConfig = field(default_factory=CoordinatorConfig)
 
 
-class FleetConfig(Section):
+class FleetConfig(Section, frozen=True):
     """The simulated controllers. Each model is a built-in name or an import path, with its options."""
 
     enrolled_count: Count = 20_000
@@ -33,11 +33,11 @@ class FleetConfig(Section):
     adversary_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.2
     """The share of `online_count` that is adversarial. These agents are always online."""
     attack: str = "mixed"
-    attack_options: dict[str, Any] = {}
+    attack_options: dict[str, Any] = field(default_factory=dict)
     link_model: str = "cellular"
-    link_options: dict[str, Any] = {}
+    link_options: dict[str, Any] = field(default_factory=dict)
     availability_model: str = "churn"
-    availability_options: dict[str, Any] = {}
+    availability_options: dict[str, Any] = field(default_factory=dict)
     transport: Literal["udp", "http"] = "udp"
     byte_budget: Annotated[int, Meta(ge=5000)] = 300_000
     """Bytes that one agent may send and receive in any hour, with IP headers."""
@@ -47,13 +47,13 @@ class FleetConfig(Section):
             raise ValueError(f"online_count={self.online_count} exceeds enrolled_count={self.enrolled_count}")
 
 
-class EvaluationConfig(Section):
+class EvaluationConfig(Section, frozen=True):
     episode_count: Count = 2000
     """Held-out episodes, each in its own building."""
     interval_rounds: Count = 10
 
 
-class Scenario(JobConfig):
+class Scenario(JobConfig, frozen=True):
     seed: Annotated[int, Meta(ge=0)] = 0
     hours: Annotated[float, Meta(gt=0, le=100_000)] = 6.0
     fleet: FleetConfig = field(default_factory=FleetConfig)

@@ -19,7 +19,7 @@ class AgentRecord(NamedTuple):
 
 
 class CommittedState(Protocol):
-    """A committed prefix of the log. Lookups may reflect a longer prefix than `state`, never a shorter one."""
+    """A committed prefix of the log. Lookups reflect `state` or a longer prefix."""
 
     @property
     def state(self) -> State: ...

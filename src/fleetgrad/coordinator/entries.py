@@ -22,7 +22,7 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
     """Fields are positional. Add new ones at the end, with a default."""
 
 
-class Genesis(_Record, tag="genesis"):
+class Genesis(_Record, frozen=True, tag="genesis"):
     """Creates version 0, whose coefficients are all zero."""
 
     job_json: bytes
@@ -30,7 +30,7 @@ class Genesis(_Record, tag="genesis"):
     config: CoordinatorConfig
 
 
-class Step(_Record):
+class Step(_Record, frozen=True):
     """The change that creates a version."""
 
     version: int
@@ -40,7 +40,7 @@ class Step(_Record):
     optimizer_state: bytes = b""
 
 
-class Round(_Record, tag="round"):
+class Round(_Record, frozen=True, tag="round"):
     """Closes one round: a new version, or a pause with its reason."""
 
     round_index: int
@@ -59,29 +59,29 @@ class Round(_Record, tag="round"):
     diagnostics: dict[str, float]
 
 
-class Device(_Record):
+class Device(_Record, frozen=True):
     name: str
     public_key: bytes
-    labels: dict[str, str] = {}
+    labels: dict[str, str] = msgspec.field(default_factory=dict)
 
 
-class Enrolment(_Record, tag="enrolment"):
+class Enrolment(_Record, frozen=True, tag="enrolment"):
     """Adds devices, or replaces the key and labels of enrolled ones. It never undoes a revocation."""
 
     devices: list[Device]
 
 
-class Revocation(_Record, tag="revocation"):
+class Revocation(_Record, frozen=True, tag="revocation"):
     agent_indexes: list[int]
     reason: str = ""
 
 
-class OperatorPause(_Record, tag="pause"):
+class OperatorPause(_Record, frozen=True, tag="pause"):
     reason: str
     """Empty to resume."""
 
 
-class Rollback(_Record, tag="rollback"):
+class Rollback(_Record, frozen=True, tag="rollback"):
     """Commits the weights of `source_version` as a new version, and makes all earlier gradients stale.
 
     A restore from backup is a rollback whose version number skips those that the lost log may have used.
@@ -92,14 +92,14 @@ class Rollback(_Record, tag="rollback"):
     reason: str = ""
 
 
-class Reconfiguration(_Record, tag="reconfiguration"):
+class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
     config: CoordinatorConfig
 
 
 EntryBody = Genesis | Round | Enrolment | Revocation | OperatorPause | Rollback | Reconfiguration
 
 
-class Entry(_Record):
+class Entry(_Record, frozen=True):
     index: int
     parent_hash: bytes
     commit_id: bytes

@@ -20,8 +20,8 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
     gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
     if gradient_bytes > _MAX_GRADIENT_BYTES_PER_REQUEST:
         raise InputError(
-            f"a submission of {gradient_bytes} bytes exceeds the {_MAX_GRADIENT_BYTES_PER_REQUEST} that fit a "
-            f"datagram; raise policy.block_count={spec.block_count} or lower "
+            f"a submission of {gradient_bytes} bytes exceeds the {_MAX_GRADIENT_BYTES_PER_REQUEST} that "
+            f"fit a datagram; raise policy.block_count={spec.block_count} or lower "
             f"policy.gradient_bits={spec.gradient_bits}"
         )
     return create_entry(None, Genesis(msgspec.json.encode(job), spec, job.coordinator), unix_time)

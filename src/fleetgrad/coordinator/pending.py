@@ -50,8 +50,10 @@ class PendingSubmissions:
 
     def remove(self, agent_index: int, sequence: int) -> None:
         queue = self._queues.get(agent_index)
-        if queue is not None and queue.pop(sequence, None) and not queue:
-            del self._queues[agent_index]
+        if queue is not None:
+            queue.pop(sequence, None)
+            if not queue:
+                del self._queues[agent_index]
 
     def remove_agent(self, agent_index: int) -> None:
         self._queues.pop(agent_index, None)

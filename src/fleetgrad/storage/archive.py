@@ -24,7 +24,7 @@ from fleetgrad.coordinator.entries import (
     decode_entry,
     hash_entry,
 )
-from fleetgrad.coordinator.manifest import Decision, decode_manifest_table
+from fleetgrad.coordinator.manifest import Decision, ManifestRecord, decode_manifest_table
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.errors import FleetgradError
 from fleetgrad.policy.coefficients import Coefficients
@@ -53,8 +53,9 @@ class _ManifestIndex:
         self._keys = self._table["agent_index"].astype(np.int64) << 32 | self._table["sequence"]
 
     def get_decision(self, agent_index: int, sequence: int) -> Decision:
-        *_, digest, code = self._table.item(self._keys.searchsorted(agent_index << 32 | sequence))
-        return Decision(digest, OutcomeCode(code), self._version if code == OutcomeCode.APPLIED else 0)
+        record = ManifestRecord._make(self._table.item(self._keys.searchsorted(agent_index << 32 | sequence)))
+        code = OutcomeCode(record.code)
+        return Decision(record.digest, code, self._version if code == OutcomeCode.APPLIED else 0)
 
 
 class Archive:

@@ -97,7 +97,8 @@ class PolicyStore:
     def _read_checkpoint(self, checkpoint_version: int) -> Coefficients:
         rows = self._connection.execute(
             "WITH RECURSIVE blocks(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM blocks WHERE i + 1 < ?) "
-            "SELECT i, (SELECT max(version) FROM checkpoints WHERE block_index = i AND version <= ?) FROM blocks",
+            "SELECT i, (SELECT max(version) FROM checkpoints WHERE block_index = i AND version <= ?) "
+            "FROM blocks",
             (self._spec.block_count, checkpoint_version),
         ).fetchall()
         blocks = {index: self._get_block(index, version) for index, version in rows if version is not None}

@@ -1,0 +1,69 @@
+"""The submissions that have no terminal outcome yet."""
+
+import math
+from base64 import b64decode, b64encode
+from dataclasses import dataclass
+
+from fleetgrad.agent.store import Document
+from fleetgrad.protocol.codec import decode_submission, encode_submission
+from fleetgrad.protocol.messages import MAX_QUERIES_PER_REQUEST, Query, Submission
+
+MAX_IN_FLIGHT = 16
+"""A link of 600 s each way keeps about twelve submissions unresolved."""
+
+
+@dataclass(slots=True)
+class OutboxItem:
+    submission: Submission
+    digest: bytes
+    target_round: int | None
+    """The slot that it was computed for, until a gateway has said which slot it got."""
+    send_time: float = -math.inf
+    """When to send it, or infinity while a gateway holds it."""
+    query_time: float = math.inf
+    """From when a fetch asks for its outcome."""
+    is_paused: bool = False
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self.items: dict[int, OutboxItem] = {}
+        self.next_sequence = 1
+        self.needs_recovery = True
+        """True until the coordinator has said which sequence numbers are used."""
+
+    @property
+    def has_capacity(self) -> bool:
+        """False also while a submission waits out a pause: another one would only queue behind it."""
+        if self.needs_recovery or len(self.items) >= MAX_IN_FLIGHT:
+            return False
+        return not any(item.is_paused for item in self.items.values())
+
+    def add(self, base_version: int, gradients: dict[int, bytes], target_round: int) -> Submission:
+        submission = Submission(self.next_sequence, base_version, gradients)
+        self.items[submission.sequence] = OutboxItem(submission, submission.compute_digest(), target_round)
+        self.next_sequence += 1
+        return submission
+
+    def recover_sequence(self, highest_sequence: int) -> None:
+        """Continue after the coordinator's highest number, and after those that may still be in flight."""
+        if highest_sequence >= self.next_sequence:
+            self.next_sequence = highest_sequence + MAX_IN_FLIGHT + 1
+        self.needs_recovery = False
+
+    def list_due_queries(self, now: float) -> tuple[Query, ...]:
+        due_items = [item for item in self.items.values() if item.query_time <= now]
+        return tuple(
+            [Query(item.submission.sequence, item.digest) for item in due_items[:MAX_QUERIES_PER_REQUEST]]
+        )
+
+    def to_document(self) -> Document:
+        submissions = [b64encode(encode_submission(item.submission)).decode() for item in self.items.values()]
+        return {"next_sequence": self.next_sequence, "submissions": submissions}
+
+    def restore(self, document: Document) -> None:
+        """Resume with every submission due again. The state may be an old copy, so recovery stays on."""
+        self.next_sequence = document["next_sequence"]
+        for text in document["submissions"]:
+            submission = decode_submission(b64decode(text))
+            self.items[submission.sequence] = OutboxItem(submission, submission.compute_digest(), None)

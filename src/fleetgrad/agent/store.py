@@ -1,0 +1,67 @@
+"""Durable storage of an agent's state."""
+
+import hashlib
+import json
+import os
+from pathlib import Path
+from typing import Any, Protocol
+
+from fleetgrad.errors import FleetgradError
+
+STATE_FORMAT_VERSION = 1
+_CHECKSUM_SIZE = 16
+
+Document = dict[str, Any]
+
+
+class StateStore(Protocol):
+    def write(self, name: str, document: Document) -> None:
+        """Replace a JSON-compatible document atomically. It must survive a power cut once this returns."""
+
+    def read(self, name: str) -> Document | None:
+        """Return the document, or None if it is absent or damaged. The agent recovers from either."""
+
+
+def write_private_file(path: Path, data: bytes) -> None:
+    """Replace `path` atomically and durably with a file of mode 0600."""
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)
+
+
+def _compute_checksum(data: bytes) -> bytes:
+    return hashlib.blake2b(data, digest_size=_CHECKSUM_SIZE).digest()
+
+
+class FileStore:
+    """One file per document: a checksum, then JSON."""
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._directory = directory
+
+    def write(self, name: str, document: Document) -> None:
+        data = json.dumps([STATE_FORMAT_VERSION, document], separators=(",", ":")).encode()
+        write_private_file(self._directory / name, _compute_checksum(data) + data)
+
+    def read(self, name: str) -> Document | None:
+        path = self._directory / name
+        content = path.read_bytes() if path.exists() else b""
+        checksum, data = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
+        if checksum != _compute_checksum(data):
+            return None
+        document: Document
+        format_version, document = json.loads(data)
+        if format_version != STATE_FORMAT_VERSION:
+            raise FleetgradError(
+                f"{path} has format {format_version}; this release reads {STATE_FORMAT_VERSION}"
+            )
+        return document
