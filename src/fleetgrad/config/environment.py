@@ -1,12 +1,20 @@
 """The `[environment]` table of a scenario or cluster. The defaults are the Murrow Grid task."""
 
-from typing import Annotated
+from datetime import date
+from pathlib import Path
+from typing import Annotated, Any
 
-from msgspec import Meta
+from msgspec import Meta, structs
 
 from fleetgrad.config.files import Section
+from fleetgrad.errors import InputError
+
+BUILDINGS = "buildings"
+MIN_CALENDAR_DAYS = 5
+MAX_CALENDAR_DAYS = 3660
 
 Weight = Annotated[float, Meta(ge=0, le=1e6)]
+Finite = Annotated[float, Meta(ge=-1e30, le=1e30)]
 
 
 class RewardConfig(Section, frozen=True):
@@ -28,9 +36,67 @@ class SimulatorConfig(Section, frozen=True):
     """Scales the spread of buildings and days. At 0 the model is one building on one day."""
 
 
+class CalendarConfig(Section, frozen=True):
+    """Recorded days. Each file that is given replaces its synthetic counterpart."""
+
+    time_zone: str
+    """An IANA name. Episodes start at its midnight, and CSV times without an offset are local to it."""
+    first_day: date
+    last_day: date
+    weather_file: str = ""
+    """EPW."""
+    tariff_file: str = ""
+    """CSV with the columns start and price."""
+    events_file: str = ""
+    """CSV with the columns start, end and optionally announced."""
+
+    def __post_init__(self) -> None:
+        day_count = (self.last_day - self.first_day).days + 1
+        if not MIN_CALENDAR_DAYS <= day_count <= MAX_CALENDAR_DAYS:
+            raise InputError(
+                f"first_day={self.first_day} to last_day={self.last_day} spans {day_count} days; "
+                f"expected {MIN_CALENDAR_DAYS} to {MAX_CALENDAR_DAYS}"
+            )
+
+
 class EnvironmentConfig(Section, frozen=True):
-    name: str = "buildings"
-    seed: Annotated[int, Meta(ge=0, lt=2**63)] = 0
+    name: str = BUILDINGS
+    """`buildings`, a Gymnasium ID, or the import path of a callable that returns an environment or a Task."""
+    seed: Annotated[int, Meta(ge=0)] = 0
     """Seeds the members' dynamics."""
+
     reward: RewardConfig = RewardConfig()
     simulator: SimulatorConfig = SimulatorConfig()
+    calendar: CalendarConfig | None = None
+
+    options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies it)
+    """Keyword arguments of the environment's constructor."""
+    member_options: dict[str, tuple[Finite, Finite]] = {}  # noqa: RUF012
+    """Keyword arguments that each member draws uniformly from [low, high]."""
+    simulator_options: dict[str, Any] = {}  # noqa: RUF012
+    """Keyword arguments that override the others in the learner's own model."""
+    horizon: Annotated[int, Meta(ge=1, le=100_000)] | None = None
+    """Steps per episode. Defaults to the registered max_episode_steps."""
+    observation_offset: tuple[Finite, ...] = ()
+    observation_scale: tuple[Annotated[float, Meta(gt=0, le=1e30)], ...] = ()
+    """The policy sees (observation - offset) / scale. The defaults map finite bounds to [-1, 1]."""
+
+    def __post_init__(self) -> None:
+        if self.seed >= 2**63:
+            raise InputError(f"seed={self.seed} exceeds 2**63 - 1")
+        for field in structs.fields(self)[2:]:
+            is_building_field = field.name in ("reward", "simulator", "calendar")
+            is_set = getattr(self, field.name) not in (field.default, {})
+            if is_set and is_building_field != (self.name == BUILDINGS):
+                raise InputError(f"{field.name} does not apply to the environment name={self.name!r}")
+
+    def resolve_paths(self, directory: Path) -> "EnvironmentConfig":
+        """Return a copy whose file names are absolute, taking relative ones from `directory`."""
+        if self.calendar is None:
+            return self
+        paths = {
+            name: str((directory / getattr(self.calendar, name)).resolve())
+            for name in ("weather_file", "tariff_file", "events_file")
+            if getattr(self.calendar, name)
+        }
+        return structs.replace(self, calendar=structs.replace(self.calendar, **paths))

@@ -1,12 +1,31 @@
 """The interface between a control task and the code that trains on it. Imports only NumPy."""
 
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.policy.spec import ActionKind
 
 Population = Literal["fleet", "simulator", "evaluation"]
 """Whose dynamics: the controllers', the learner's own mis-specified model, or the held-out set."""
+
+
+class ObservationField(NamedTuple):
+    """The policy sees (value - offset) / scale."""
+
+    description: str
+    offset: float
+    scale: float
+
+
+@runtime_checkable
+class DescribedTask(Protocol):
+    """Optional for a task: what an exported policy records about its inputs and outputs."""
+
+    @property
+    def observation_schema(self) -> dict[str, ObservationField]: ...
+
+    @property
+    def action_description(self) -> str: ...
 
 
 class EpisodeBatch(Protocol):

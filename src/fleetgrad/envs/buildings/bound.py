@@ -27,7 +27,7 @@ def _compute_impulse_responses(problem: ControlProblem) -> FloatArray:
 
 
 def solve_optimal_cooling(problem: ControlProblem) -> tuple[FloatArray, FloatArray]:
-    """Return each row's bound on the return, and the cooling in kW, with shape (24, rows), that attains it."""
+    """Return each row's bound on the return, and the optimal cooling in kW, with shape (24, rows)."""
     row_count = problem.initial_state.shape[1]
     uncooled = problem.run_schedule(np.full((HOUR_COUNT, 1), np.inf))
     uncooled_states = np.array([transition.state for transition in uncooled])

@@ -5,49 +5,46 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
 from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.envs.task import ObservationField
 
-# observation = (value - offset) / scale. Temperatures are relative to the preferred temperature.
-OBSERVATION_SCHEMA: dict[str, tuple[str, float, float]] = {
-    "indoor_temperature": ("K above preferred", 0.5, 2.0),
-    "smoothed_indoor_temperature": ("K above preferred, weight 0.2 on each new hour", 0.5, 1.5),
-    "previous_load_ratio": ("cooling over rated capacity in the previous hour", 0.3, 0.35),
-    "hour_sine": ("sin(2 pi hour / 24)", 0.0, 1.0),
-    "hour_cosine": ("cos(2 pi hour / 24)", 0.0, 1.0),
-    "hour": ("local hour", 11.5, 8.0),
-    "outdoor_temperature": ("K above preferred", 3.5, 5.0),
-    "outdoor_temperature_in_3h": ("K above preferred, forecast", 3.5, 5.0),
-    "maximum_outdoor_temperature": ("K above preferred, forecast for the day", 9.0, 4.0),
-    "irradiance": ("kW/m2, forecast", 0.25, 0.3),
-    **dict.fromkeys(
-        ("price", "price_in_1h", "price_in_2h", "price_in_4h"),
-        ("price over the day's mean absolute price", 1.0, 0.7),
-    ),
-    "peak_price": ("the day's highest price over its mean absolute price", 2.0, 0.6),
-    **dict.fromkeys(
-        ("event", "event_in_1h", "event_in_2h", "event_in_4h"),
-        ("1 if an announced event covers that hour", 0.0, 0.5),
-    ),
-    "remaining_event_hours": ("announced event hours until midnight", 0.0, 2.0),
-    **dict.fromkeys(
-        ("occupied", "occupied_in_1h", "occupied_in_3h"), ("1 if scheduled as occupied", 0.7, 0.5)
-    ),
-    "comfort_priority": ("ln(multiplier on the discomfort weight)", 0.0, 0.8),
-    "cooling_capacity": ("ln(W/m2)", 4.2, 0.4),
-    "estimated_heat_loss": ("ln(W/K/m2)", 0.8, 0.6),
-    "estimated_capacitance": ("ln(Wh/K/m2)", 4.4, 0.4),
+_PRICE = ObservationField("price over the day's mean absolute price", 1.0, 0.7)
+_EVENT = ObservationField("1 if an announced event covers that hour", 0.0, 0.5)
+_OCCUPANCY = ObservationField("1 if that hour is scheduled as occupied", 0.7, 0.5)
+OBSERVATION_SCHEMA = {
+    "indoor_temperature": ObservationField("K above preferred", 0.5, 2.0),
+    "smoothed_indoor_temperature": ObservationField("K above preferred, weight 0.2 on each hour", 0.5, 1.5),
+    "previous_load_ratio": ObservationField("cooling over rated capacity in the previous hour", 0.3, 0.35),
+    "hour_sine": ObservationField("sin(2 pi hour / 24)", 0.0, 1.0),
+    "hour_cosine": ObservationField("cos(2 pi hour / 24)", 0.0, 1.0),
+    "hour": ObservationField("local hour", 11.5, 8.0),
+    "outdoor_temperature": ObservationField("K above preferred", 3.5, 5.0),
+    "outdoor_temperature_in_3h": ObservationField("K above preferred, forecast", 3.5, 5.0),
+    "maximum_outdoor_temperature": ObservationField("K above preferred, forecast for the day", 9.0, 4.0),
+    "irradiance": ObservationField("kW/m2, forecast", 0.25, 0.3),
+    **dict.fromkeys(("price", "price_in_1h", "price_in_2h", "price_in_4h"), _PRICE),
+    "peak_price": ObservationField("the day's highest price over its mean absolute price", 2.0, 0.6),
+    **dict.fromkeys(("event", "event_in_1h", "event_in_2h", "event_in_4h"), _EVENT),
+    "remaining_event_hours": ObservationField("announced event hours until midnight", 0.0, 2.0),
+    **dict.fromkeys(("occupied", "occupied_in_1h", "occupied_in_3h"), _OCCUPANCY),
+    "comfort_priority": ObservationField("ln(multiplier on the discomfort weight)", 0.0, 0.8),
+    "cooling_capacity": ObservationField("ln(W/m2)", 4.2, 0.4),
+    "estimated_heat_loss": ObservationField("ln(W/K/m2)", 0.8, 0.6),
+    "estimated_capacitance": ObservationField("ln(Wh/K/m2)", 4.4, 0.4),
 }
 OBSERVATION_NAMES = tuple(OBSERVATION_SCHEMA)
 
-_OFFSETS = np.array([offset for _, offset, _ in OBSERVATION_SCHEMA.values()], np.float32)
-_SCALES = np.array([scale for _, _, scale in OBSERVATION_SCHEMA.values()], np.float32)
+_OFFSETS = np.array([field.offset for field in OBSERVATION_SCHEMA.values()], np.float32)
+_SCALES = np.array([field.scale for field in OBSERVATION_SCHEMA.values()], np.float32)
 _SENSOR_COUNT = 3
 _SMOOTHING_WEIGHT = 0.2
 
 
-def _look_ahead(values: FloatArray, lead_hours: tuple[int, ...]) -> list[FloatArray]:
-    """Shift hourly values by each lead. Past midnight, today's values stand in for tomorrow's."""
-    repeated = np.concatenate([values, values[: max(lead_hours)]])
-    return [repeated[lead : lead + HOUR_COUNT] for lead in lead_hours]
+def _look_ahead(
+    values: FloatArray, lead_hours: tuple[int, ...], repeats_daily: bool = True
+) -> list[FloatArray]:
+    """Shift hourly values by each lead. Tomorrow's values are today's if `repeats_daily`, otherwise zero."""
+    extended = np.concatenate([values, values[: max(lead_hours)] * repeats_daily])
+    return [extended[lead : lead + HOUR_COUNT] for lead in lead_hours]
 
 
 class Observer:
@@ -72,7 +69,7 @@ class Observer:
             days.forecast.irradiance,
             *_look_ahead(relative_prices, (0, 1, 2, 4)),
             relative_prices.max(axis=0),
-            *(values * is_announced for values in _look_ahead(events, (0, 1, 2, 4))),
+            *(values * is_announced for values in _look_ahead(events, (0, 1, 2, 4), repeats_daily=False)),
             np.cumsum(events[::-1], axis=0)[::-1] * is_announced,
             *_look_ahead(days.is_occupied.astype(np.float64), (0, 1, 3)),
             np.log(nameplate.comfort_priority),

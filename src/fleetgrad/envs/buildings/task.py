@@ -7,10 +7,11 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.envs.buildings import baselines, days
+from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.observations import OBSERVATION_NAMES, Observer
+from fleetgrad.envs.buildings.observations import OBSERVATION_NAMES, OBSERVATION_SCHEMA, Observer
 from fleetgrad.envs.buildings.population import BUILDING_TYPES, draw_buildings
-from fleetgrad.envs.buildings.problem import ControlProblem, Transition
+from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem, Transition
 from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.envs.task import Population
 from fleetgrad.policy.spec import ActionKind
@@ -44,12 +45,15 @@ class BuildingEpisodes:
 
 class BuildingTask:
     observation_names = OBSERVATION_NAMES
+    observation_schema = OBSERVATION_SCHEMA
+    action_description = f"cooling setpoint = preferred temperature + {SETPOINT_RANGE} K * action"
     action_size = 1
     action_kind: ActionKind = "continuous"
     horizon = HOUR_COUNT
 
     def __init__(self, config: EnvironmentConfig) -> None:
         self._config = config
+        self._calendar = read_calendar(config.calendar) if config.calendar else None
 
     def _get_model_error(self, population: Population) -> tuple[float, float]:
         """Return the population's (mismatch, diversity)."""
@@ -63,12 +67,16 @@ class BuildingTask:
         member_keys = derive_member_keys(self._config.seed, population, member_indexes)
         episode_keys = derive_keys(member_keys, episode_seeds)
         buildings = draw_buildings(member_keys, mismatch, diversity)
-        weather = days.draw_weather(episode_keys, mismatch, diversity)
+        weather, prices, events = (
+            self._calendar.draw_days(population, episode_keys) if self._calendar else (None, None, None)
+        )
+        if weather is None:
+            weather = days.draw_weather(episode_keys, mismatch, diversity)
         conditions = days.Days(
             weather=weather,
             forecast=days.draw_forecast(weather, episode_keys),
-            prices=days.draw_prices(member_keys, mismatch, diversity),
-            events=days.draw_events(weather, episode_keys, diversity),
+            prices=days.draw_prices(member_keys, mismatch, diversity) if prices is None else prices,
+            events=days.draw_events(weather, episode_keys, diversity) if events is None else events,
             is_occupied=days.draw_occupancy(buildings, episode_keys, diversity),
         )
         draws = draw_uniform(episode_keys, 2, days.STATE_STREAM) * diversity

@@ -1,0 +1,145 @@
+"""Numbers and times as people write them. A column shares one convention, and an ambiguous one is refused."""
+
+import math
+import re
+import unicodedata
+from datetime import UTC, datetime, timedelta, tzinfo
+
+from dateutil import parser as date_parser
+from dateutil import tz
+
+
+class CellError(ValueError):
+    def __init__(self, row_index: int, problem: str) -> None:
+        super().__init__(problem)
+        self.row_index = row_index
+        self.problem = problem
+
+
+def _compile_number_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[str]:
+    whole = rf"(?:\d+|[1-9]\d{{0,2}}(?:[{group_mark} '\u2019]\d{{3}})+)"
+    return re.compile(rf"[+-]?(?:{whole}(?:[{decimal_mark}]\d*)?|[{decimal_mark}]\d+)(?:[eE][+-]?\d+)?")
+
+
+_NUMBER_PATTERNS = {".": _compile_number_pattern(".", ","), ",": _compile_number_pattern(",", ".")}
+_INTEGER_PATTERN = re.compile(r"([+-]?\d{1,30})(?:[.,]0{1,2})?|[1-9]\d{0,2}(?:[,. '\u2019]\d{3}){1,9}")
+_NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
+_END_OF_DAY_PATTERN = re.compile(r"(?<=[ T])24(?=:00(?::00)?(?![\d:]))")
+
+
+def _normalize_number(text: str) -> str:
+    """Remove currency signs, and turn typographic and accounting negatives into a leading minus."""
+    characters = unicodedata.normalize("NFKC", text).replace("\u2212", "-")
+    text = "".join(character for character in characters if unicodedata.category(character) != "Sc").strip()
+    return re.sub(r"^\(\s*(.*?)\s*\)$|^(.*\d)-$|^-\s+(.*)$", r"-\1\2\3", text)
+
+
+def parse_integers(texts: list[str]) -> list[int]:
+    """Accept digit grouping and a zero fraction, as spreadsheets write them."""
+    values = []
+    for index, text in enumerate(texts):
+        if not (text.isdecimal() and len(text) <= 30):
+            match = _INTEGER_PATTERN.fullmatch(unicodedata.normalize("NFKC", text))
+            if match is None:
+                raise CellError(index, "expected an integer")
+            text = match[1] or re.sub(r"\D", "", text)
+        values.append(int(text))
+    return values
+
+
+def _convert_number(text: str, decimal_mark: str) -> float | None:
+    if not _NUMBER_PATTERNS[decimal_mark].fullmatch(text):
+        return None
+    value = float(re.sub(rf"[^\deE+{decimal_mark}-]", "", text).replace(",", "."))
+    return value if math.isfinite(value) else None
+
+
+def parse_numbers(texts: list[str], is_comma_separated: bool) -> list[float]:
+    """Read a column with the decimal mark that fits all its values."""
+    texts = [_normalize_number(text) for text in texts]
+    with_point, with_comma = ([_convert_number(text, mark) for text in texts] for mark in ".,")
+    if None in with_point and None in with_comma:
+        for index, readings in enumerate(zip(with_point, with_comma, strict=True)):
+            if readings == (None, None):
+                raise CellError(index, "expected a finite number")
+        index = max(with_point.index(None), with_comma.index(None))
+        raise CellError(index, "the decimal mark differs from that of earlier rows")
+    if None not in with_point and None not in with_comma:
+        for index, text in enumerate(texts):
+            if with_point[index] != with_comma[index] and ("," in text or not is_comma_separated):
+                raise CellError(
+                    index,
+                    f"ambiguous: {with_point[index]} or {with_comma[index]}; "
+                    "write it without digit grouping, or with other than three decimals",
+                )
+    return [value for value in (with_comma if None in with_point else with_point) if value is not None]
+
+
+def _infer_day_first(texts: list[str]) -> bool:
+    """Decide the order of dates such as 01/07/2026 from the values above 12. Dotted dates are day first."""
+    dates = {
+        index: match for index, text in enumerate(texts) if (match := _NUMERIC_DATE_PATTERN.search(text))
+    }
+    day_first = [index for index, match in dates.items() if int(match[1]) > 12]
+    month_first = [index for index, match in dates.items() if int(match[3]) > 12]
+    if day_first and month_first:
+        raise CellError(max(day_first[0], month_first[0]), "the column mixes day-first and month-first dates")
+    if day_first or month_first:
+        return bool(day_first)
+    for index, match in dates.items():
+        if match[2] != "." and int(match[1]) != int(match[3]):
+            raise CellError(index, "ambiguous order of day and month; write the date as YYYY-MM-DD")
+    return True
+
+
+def _resolve_offset(name: str | None, offset_seconds: int | None) -> int | None:
+    if name is not None and offset_seconds is None:
+        raise ValueError(f"the time zone abbreviation {name} is ambiguous; write an offset such as -06:00")
+    return offset_seconds
+
+
+def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
+    # dateutil reads UTC+2 in the POSIX sense, as two hours behind UTC.
+    text = re.sub(r"(?:UTC|GMT)\s*(?=[+-])", "", unicodedata.normalize("NFKC", text).upper())
+    text, midnight_count = _END_OF_DAY_PATTERN.subn("00", text)
+    if re.fullmatch(r"\d{1,7}([.,]\d*)?", text):
+        raise ValueError("a plain number; format the column as a date and time")
+    try:
+        value = datetime.fromisoformat(text)
+    except ValueError:
+        # A field that the text lacks comes from `default`, so two defaults reveal it.
+        value, other = (
+            date_parser.parse(
+                text,
+                default=default,
+                dayfirst=is_day_first and _NUMERIC_DATE_PATTERN.search(text) is not None,
+                tzinfos=_resolve_offset,
+            )
+            for default in (datetime(2000, 1, 1), datetime(2004, 3, 3))
+        )
+        if value != other:
+            raise ValueError("the year, month or day is missing") from None
+    return value + timedelta(days=midnight_count)
+
+
+def parse_timestamps(texts: list[str], time_zone: tzinfo) -> list[datetime]:
+    """Return UTC times. A local time that daylight saving repeats must appear twice, or carry an offset."""
+    is_day_first = _infer_day_first(texts)
+    values = []
+    repeated_times: dict[datetime, list[int]] = {}
+    for index, text in enumerate(texts):
+        try:
+            value = _parse_timestamp(text, is_day_first)
+            if value.tzinfo is None:
+                if not tz.datetime_exists(value, time_zone):
+                    raise ValueError(f"daylight saving skips this time in time_zone={time_zone}")
+                if tz.datetime_ambiguous(value, time_zone):
+                    repeated_times.setdefault(value, []).append(index)
+                value = value.replace(tzinfo=time_zone, fold=len(repeated_times.get(value, ())) > 1)
+            values.append(value.astimezone(UTC))
+        except (ValueError, OverflowError) as error:
+            raise CellError(index, f"expected a date and time such as 2026-07-01 16:00 ({error})") from error
+    for indexes in repeated_times.values():
+        if len(indexes) != 2:
+            raise CellError(indexes[0], f"this time occurs twice in time_zone={time_zone}; add a UTC offset")
+    return values

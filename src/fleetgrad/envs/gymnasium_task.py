@@ -1,0 +1,221 @@
+"""Any Gymnasium environment as a `Task`: one environment instance per row."""
+
+import math
+import re
+from collections.abc import Callable
+from functools import cached_property, partial
+from typing import Any, TypeAlias, cast
+
+import gymnasium
+import numpy as np
+from gymnasium import spaces
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.files import import_object
+from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.envs.task import ObservationField, Population, Task
+from fleetgrad.errors import InputError
+from fleetgrad.policy.spec import ActionKind
+
+Environment: TypeAlias = gymnasium.Env[Any, Any]
+
+_TUNING_ROW_COUNT = 16
+_LARGEST_REAL_BOUND = 1e6  # a larger bound, such as the float32 maximum, stands for "unbounded"
+
+
+class GymnasiumEpisodes:
+    def __init__(self, task: "GymnasiumTask", environments: list[Environment], seeds: list[int]) -> None:
+        self._task = task
+        self._running = dict(enumerate(environments))
+        self._step_count = 0
+        self._observations = np.empty((len(environments), len(task.observation_names)))
+        for row, environment in self._running.items():
+            self._observations[row] = task.flatten_observation(environment.reset(seed=seeds[row])[0])
+
+    def _require_finite(self, name: str, values: FloatArray) -> FloatArray:
+        if not np.isfinite(values).all():
+            raise InputError(f"environment {self._task.name!r}: non-finite {name} at step={self._step_count}")
+        return values
+
+    def get_observations(self) -> FloatArray:
+        return self._task.scale_observations(self._require_finite("observation", self._observations))
+
+    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
+        native_actions = self._task.convert_actions(actions)
+        rewards, finished = np.zeros(len(actions)), np.ones(len(actions), np.bool_)
+        self._step_count += 1
+        for row, environment in list(self._running.items()):
+            observation, reward, is_terminated, is_truncated, _ = environment.step(native_actions[row])
+            self._observations[row] = self._task.flatten_observation(observation)
+            rewards[row] = float(reward)
+            if is_terminated or is_truncated or self._step_count == self._task.horizon:
+                self._task.release_environment(self._running.pop(row))
+            else:
+                finished[row] = False
+        return self._require_finite("reward", rewards), finished
+
+
+def _describe_observations(
+    config: EnvironmentConfig, space: spaces.Space[Any]
+) -> dict[str, ObservationField]:
+    flat_space = spaces.flatten_space(space) if space.is_np_flattenable else None
+    if not isinstance(flat_space, spaces.Box):
+        raise InputError(f"environment {config.name!r}: observation_space={space} has no fixed size")
+    low, high = flat_space.low.astype(np.float64), flat_space.high.astype(np.float64)
+    is_bounded = (np.maximum(np.abs(low), np.abs(high)) < _LARGEST_REAL_BOUND) & (low < high)
+    low, high = np.where(is_bounded, low, -1.0), np.where(is_bounded, high, 1.0)
+    offsets = config.observation_offset or ((low + high) / 2).tolist()
+    scales = config.observation_scale or ((high - low) / 2).tolist()
+    for name, values in (("observation_offset", offsets), ("observation_scale", scales)):
+        if len(values) != len(low):
+            raise InputError(
+                f"{name} has {len(values)} values, but {config.name!r} has {len(low)} observations"
+            )
+    return {
+        f"observation_{index}": ObservationField("element of the flattened observation", offset, scale)
+        for index, (offset, scale) in enumerate(zip(offsets, scales, strict=True))
+    }
+
+
+class GymnasiumTask:
+    def __init__(
+        self, config: EnvironmentConfig, create_environment: Callable[..., Environment], sample: Environment
+    ) -> None:
+        self.name = config.name
+        self._config = config
+        self._create_environment = create_environment
+        # If all instances are alike they are reused, because creating one can cost more than an episode.
+        self._is_reusable = not (config.member_options or config.simulator_options)
+        self._idle_environments: list[Environment] = []
+
+        horizon = config.horizon or (sample.spec.max_episode_steps if sample.spec else None)
+        if horizon is None:
+            raise InputError(f"environment {self.name!r} has no max_episode_steps; set environment.horizon")
+        self.horizon = horizon
+        self.observation_schema = _describe_observations(config, sample.observation_space)
+        self.observation_names = tuple(self.observation_schema)
+        self._offsets = np.array([field.offset for field in self.observation_schema.values()])
+        self._scales = np.array([field.scale for field in self.observation_schema.values()])
+        self.flatten_observation: Callable[[Any], Any] = (
+            np.ravel
+            if isinstance(sample.observation_space, spaces.Box)
+            else partial(spaces.flatten, sample.observation_space)
+        )
+
+        self._action_space = space = sample.action_space
+        self.action_kind: ActionKind
+        if isinstance(space, spaces.Discrete):
+            self.action_kind, self.action_size = "discrete", int(space.n)
+            self.action_description = f"index + {space.start} is the action of {space}"
+        elif isinstance(space, spaces.Box) and space.is_bounded() and space.dtype.kind == "f":
+            self.action_kind, self.action_size = "continuous", math.prod(space.shape)
+            self.action_description = f"[-1, 1] maps linearly to the bounds of {space}"
+        else:
+            raise InputError(
+                f"environment {self.name!r}: action_space={space}; expected Discrete or a bounded float Box"
+            )
+        self.release_environment(sample)
+
+    def scale_observations(self, observations: FloatArray) -> FloatArray:
+        scaled: FloatArray = ((observations - self._offsets) / self._scales).astype(np.float32)
+        return scaled
+
+    def convert_actions(self, actions: FloatArray | IntArray) -> Any:
+        space = self._action_space
+        if isinstance(space, spaces.Discrete):
+            return (actions + space.start).tolist()
+        assert isinstance(space, spaces.Box)
+        values = space.low + (actions.reshape(-1, *space.shape) + 1) / 2 * (space.high - space.low)
+        return np.clip(values.astype(space.dtype), space.low, space.high)
+
+    def _acquire_environment(self, options: dict[str, Any]) -> Environment:
+        try:
+            return self._idle_environments.pop()
+        except IndexError:
+            return self._create_environment(**options)
+
+    def release_environment(self, environment: Environment) -> None:
+        if self._is_reusable:
+            self._idle_environments.append(environment)
+        else:
+            environment.close()
+
+    def start_episodes(
+        self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
+    ) -> GymnasiumEpisodes:
+        config = self._config
+        member_keys = derive_member_keys(config.seed, population, member_indexes)
+        fractions = (draw_uniform(member_keys, len(config.member_options)).T + 1) / 2
+        overrides = config.simulator_options if population == "simulator" else {}
+        environments = [
+            self._acquire_environment(_choose_options(config, row) | overrides) for row in fractions.tolist()
+        ]
+        # 32-bit seeds, because environments often pass them on to libraries with that limit.
+        seeds = derive_keys(member_keys, episode_seeds) >> np.uint64(32)
+        return GymnasiumEpisodes(self, environments, seeds.tolist())
+
+    def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
+        return [self.name] * len(member_indexes)
+
+    def _run_constant_action(
+        self, action: Any, population: Population, member_indexes: IntArray, episode_seeds: IntArray
+    ) -> FloatArray:
+        episodes = self.start_episodes(population, member_indexes, episode_seeds)
+        actions = np.array([action] * len(member_indexes))
+        returns = np.zeros(len(member_indexes))
+        while True:
+            rewards, finished = episodes.step(actions)
+            returns += rewards
+            if finished.all():
+                return returns
+
+    @cached_property
+    def _best_constant_action(self) -> Any:
+        """Every choice if discrete, otherwise a grid on one dimension at a time, on the fleet population."""
+        indexes = np.arange(_TUNING_ROW_COUNT)
+
+        def compute_return(action: Any) -> float:
+            return float(self._run_constant_action(action, "fleet", indexes, indexes).mean())
+
+        if self.action_kind == "discrete":
+            return max(range(self.action_size), key=compute_return)
+        best = [0.0] * self.action_size
+        for index in range(self.action_size):
+            candidates = [[*best[:index], value, *best[index + 1 :]] for value in np.linspace(-1, 1, 11)]
+            best = max(candidates, key=compute_return)
+        return best
+
+    def compute_baseline_returns(
+        self, member_indexes: IntArray, episode_seeds: IntArray
+    ) -> dict[str, FloatArray]:
+        action = self._best_constant_action
+        return {"thermostat": self._run_constant_action(action, "evaluation", member_indexes, episode_seeds)}
+
+
+def _choose_options(config: EnvironmentConfig, fractions: list[float]) -> dict[str, Any]:
+    """Return the constructor's arguments, with each member option at a fraction of its range."""
+    ranges = zip(config.member_options.items(), fractions, strict=True)
+    return config.options | {name: low + fraction * (high - low) for (name, (low, high)), fraction in ranges}
+
+
+def create_external_task(config: EnvironmentConfig) -> Task:
+    """Create the task for a Gymnasium ID, or for a callable that returns an environment or a `Task`."""
+    if re.fullmatch(r"[\w.]+:[\w.]+", config.name):
+        create_environment = import_object(config.name)
+    else:
+        create_environment = partial(
+            gymnasium.make, config.name, max_episode_steps=config.horizon, disable_env_checker=True
+        )
+    options = _choose_options(config, [0.5] * len(config.member_options))
+    try:
+        if config.simulator_options:
+            create_environment(**options | config.simulator_options)
+        sample = create_environment(**options)
+    except (gymnasium.error.Error, ImportError, TypeError, ValueError) as error:
+        raise InputError(f"cannot create the environment name={config.name!r}: {error}") from error
+    if isinstance(sample, gymnasium.Env):
+        return GymnasiumTask(config, create_environment, sample)
+    if hasattr(sample, "start_episodes"):
+        return cast(Task, sample)
+    raise InputError(f"name={config.name!r} returned {type(sample).__name__}; expected gymnasium.Env or Task")
