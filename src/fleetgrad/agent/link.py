@@ -52,7 +52,7 @@ class Link:
         self.resume_time = min(self.resume_time, now)
 
     def record_failure(self, replica_index: int, now: float, wait_seconds: float = 0.0) -> None:
-        """Leave a replica that timed out or refused. From the second failure in a row, back off with jitter."""
+        """Leave a replica that timed out or refused. After two failures in a row, back off with jitter."""
         if replica_index != self.replica_index:
             return  # the request left before the last switch
         if self._replica_count > 1:

@@ -58,10 +58,9 @@ class FileStore:
         checksum, data = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
         if checksum != _compute_checksum(data):
             return None
-        document: Document
         format_version, document = json.loads(data)
         if format_version != STATE_FORMAT_VERSION:
             raise FleetgradError(
                 f"{path} has format {format_version}; this release reads {STATE_FORMAT_VERSION}"
             )
-        return document
+        return dict(document)

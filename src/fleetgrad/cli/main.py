@@ -39,6 +39,7 @@ def main() -> None:
     """Run the Typer `application` of `fleetgrad.cli.<command>`."""
     # Parallelism comes from processes. Code that gains from BLAS threads raises the limit itself.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.path.append(os.getcwd())  # plug-ins that a scenario names by import path
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     if command not in COMMAND_SUMMARIES:
         _create_help_application()(prog_name="fleetgrad")

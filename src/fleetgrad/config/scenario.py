@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, field
+from msgspec.structs import replace
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.environment import EnvironmentConfig
@@ -46,6 +47,11 @@ class FleetConfig(Section, frozen=True):
         if self.online_count > self.enrolled_count:
             raise ValueError(f"online_count={self.online_count} exceeds enrolled_count={self.enrolled_count}")
 
+    @property
+    def adversary_count(self) -> int:
+        """Members with an index below this are the adversaries, unless `attack` is "none"."""
+        return min(round(self.adversary_fraction * self.online_count), self.online_count - 1)
+
 
 class EvaluationConfig(Section, frozen=True):
     episode_count: Count = 2000
@@ -84,4 +90,9 @@ def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
     table = {} if path is None else read_toml(path)
     for override in overrides:
         _apply_override(table, override)
-    return convert_table(table, Scenario, str(path or "scenario"))
+    scenario = convert_table(table, Scenario, str(path or "scenario"))
+    directory = Path.cwd() if path is None else path.resolve().parent
+    policy = scenario.policy
+    if policy.initial_weights:
+        policy = replace(policy, initial_weights=str(directory / Path(policy.initial_weights).expanduser()))
+    return replace(scenario, environment=scenario.environment.resolve_paths(directory), policy=policy)

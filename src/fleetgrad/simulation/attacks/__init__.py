@@ -1,0 +1,1 @@
+"""Faults and attacks of simulated controllers."""

@@ -1,0 +1,58 @@
+"""Availability models: when each controller is online."""
+
+import math
+import random
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Protocol
+
+from fleetgrad.config.scenario import FleetConfig
+from fleetgrad.errors import InputError
+from fleetgrad.simulation.plugins import create_plugin
+
+
+class AvailabilityModel(Protocol):
+    """Its factory is called with the fraction of controllers that should be online, then its options."""
+
+    def iterate_sessions(self, member_index: int, rng: random.Random) -> Iterator[tuple[float, float]]:
+        """Yield the (start, end) fleet seconds of each period online, in order."""
+
+
+@dataclass(frozen=True)
+class Churn:
+    """Exponentially distributed periods online and offline, in the steady state from time zero."""
+
+    online_fraction: float
+    mean_session_hours: float = 2.0
+
+    def __post_init__(self) -> None:
+        if self.mean_session_hours <= 0:
+            raise InputError(
+                f"fleet.availability_options: mean_session_hours={self.mean_session_hours} is not > 0"
+            )
+
+    def iterate_sessions(self, member_index: int, rng: random.Random) -> Iterator[tuple[float, float]]:
+        if self.online_fraction >= 1:
+            yield 0.0, math.inf
+            return
+        online_rate = 1 / (3600 * self.mean_session_hours)
+        offline_rate = online_rate * self.online_fraction / (1 - self.online_fraction)
+        start = 0.0 if rng.random() < self.online_fraction else rng.expovariate(offline_rate)
+        while True:
+            end = start + rng.expovariate(online_rate)
+            yield start, end
+            start = end + rng.expovariate(offline_rate)
+
+
+def create_availability_model(config: FleetConfig) -> AvailabilityModel:
+    """Return the model of the controllers that are not always online."""
+    online_fraction = (config.online_count - config.adversary_count) / (
+        config.enrolled_count - config.adversary_count
+    )
+    return create_plugin(
+        "fleet.availability_model",
+        config.availability_model,
+        {"churn": Churn},
+        config.availability_options,
+        online_fraction,
+    )

@@ -1,0 +1,147 @@
+"""Computing the gradients that simulated controllers ask for, honestly or not."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+import numpy as np
+
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.scenario import Scenario
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.estimator import estimate_block_gradients
+from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.quantizer import encode_gradient
+from fleetgrad.simulation.attacks.interface import AttackContext
+from fleetgrad.simulation.attacks.registry import create_attacks
+
+_CACHED_PARAMETER_COUNT = 48
+_INTERNED_POLICY_COUNT = 256
+
+
+@dataclass
+class GradientJob:
+    """One controller's request for a gradient, and then the answer."""
+
+    member_index: int
+    base_version: int
+    block_indexes: tuple[int, ...]
+    gradients: dict[int, FloatArray] = field(default_factory=dict)
+    submission_count: int = 1
+
+
+class Trainer:
+    """The task, basis and attacks of a scenario, shared by the controllers of one process."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.task = create_task(scenario.environment)
+        self.basis = create_basis(scenario.policy, self.task)
+        self._attacks = create_attacks(scenario.fleet)
+        self._attack_tasks = [attack.wrap_task(self.task) for attack in self._attacks]
+        self._adversary_count = scenario.fleet.adversary_count if self._attacks else 0
+        self._policies: dict[int, Coefficients] = {}
+        self._get_parameters = lru_cache(_CACHED_PARAMETER_COUNT)(self.basis.reconstruct)
+
+    def is_adversary(self, member_index: int) -> bool:
+        return member_index < self._adversary_count
+
+    def intern_policy(self, policy: Policy) -> Coefficients:
+        """Return one shared object per version, so that equal policies are batched and rebuilt once."""
+        coefficients = self._policies.setdefault(policy.version, policy.coefficients)
+        if len(self._policies) > _INTERNED_POLICY_COUNT:
+            del self._policies[min(self._policies)]
+        return coefficients
+
+    def get_coefficients(self, version: int) -> Coefficients:
+        """Return the known version nearest to `version`: the history as this process's controllers saw it."""
+        return self._policies[min(self._policies, key=lambda known: abs(known - version))]
+
+    def _get_attack_index(self, member_index: int) -> int | None:
+        return member_index % len(self._attacks) if self.is_adversary(member_index) else None
+
+    def compute_gradients(
+        self, jobs: Sequence[GradientJob], policies: Sequence[Coefficients], rng: np.random.Generator
+    ) -> None:
+        """Fill in each job from its own building, in one batch per policy version and attack."""
+        groups: defaultdict[tuple[Coefficients, int | None], list[GradientJob]] = defaultdict(list)
+        for job, coefficients in zip(jobs, policies, strict=True):
+            groups[coefficients, self._get_attack_index(job.member_index)].append(job)
+        for (coefficients, attack_index), group in groups.items():
+            task, parameters = self.task, self._get_parameters(coefficients)
+            if attack_index is not None:
+                task = self._attack_tasks[attack_index]
+                parameters = self._attacks[attack_index].alter_parameters(
+                    self.basis, parameters, group[0].base_version
+                )
+            gradients = estimate_block_gradients(
+                self.basis,
+                parameters,
+                task,
+                np.array([job.member_index for job in group]),
+                [job.block_indexes for job in group],
+                rng,
+                episode_count=self.scenario.learning.episodes_per_gradient,
+                discount=self.scenario.learning.discount,
+            )
+            for job, block_gradients in zip(group, gradients, strict=True):
+                job.gradients = dict(zip(job.block_indexes, block_gradients, strict=True))
+
+    def encode_gradients(self, job: GradientJob, rng: np.random.Generator) -> dict[int, bytes]:
+        return {
+            index: encode_gradient(self.basis.spec, values, rng) for index, values in job.gradients.items()
+        }
+
+    def craft_gradients(
+        self,
+        jobs: Sequence[GradientJob],
+        step: StepContext,
+        honest: GradientBatch,
+        get_learner: Callable[[], Learner],
+        fleet_seconds: float,
+        rng: np.random.Generator,
+    ) -> None:
+        """Let each attack rewrite its adversaries' computed jobs."""
+        for attack_index, attack in enumerate(self._attacks):
+            group = [
+                job
+                for job in jobs
+                if self._get_attack_index(job.member_index) == attack_index
+                and step.block_index in job.gradients
+            ]
+            if not group:
+                continue
+            own_gradients = np.stack([job.gradients[step.block_index] for job in group])
+            known = honest
+            if len(honest.gradients) < 2:  # the colluders' own buildings are the best estimate there is
+                indexes = np.array([job.member_index for job in group])
+                known = GradientBatch(own_gradients, np.full(len(group), step.parent_version), indexes, 0)
+            crafted = attack.craft_rows(
+                AttackContext(
+                    self.scenario,
+                    self.basis,
+                    self.task,
+                    fleet_seconds,
+                    step,
+                    known,
+                    own_gradients,
+                    get_learner,
+                    rng,
+                )
+            )
+            if crafted.gradients.shape != own_gradients.shape:
+                raise InputError(
+                    f"{type(attack).__name__}.craft_rows returned shape {crafted.gradients.shape}; "
+                    f"expected {own_gradients.shape}"
+                )
+            for row, job in enumerate(group):
+                job.gradients[step.block_index] = crafted.gradients[row]
+                if crafted.base_versions is not None:
+                    job.base_version = int(crafted.base_versions[row])
+                if crafted.submission_counts is not None:
+                    job.submission_count = int(crafted.submission_counts[row])

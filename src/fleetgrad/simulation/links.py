@@ -1,0 +1,61 @@
+"""Link models: the delay, loss and duplication of each controller's packets."""
+
+import math
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from fleetgrad.config.scenario import FleetConfig
+from fleetgrad.errors import InputError
+from fleetgrad.simulation.plugins import create_plugin
+
+DelaySampler = Callable[[float], list[float]]
+"""Given the fleet time at which a packet leaves, returns the delay of each copy: none if it is lost."""
+
+
+class LinkModel(Protocol):
+    def create_link(self, member_index: int, rng: random.Random) -> DelaySampler:
+        """Return one controller's link, used in both directions."""
+
+
+@dataclass(frozen=True)
+class CellularLinks:
+    """Each controller has a typical delay, log-uniform over the range, and each packet varies around it."""
+
+    min_delay_seconds: float = 0.5
+    max_delay_seconds: float = 600.0
+    jitter: float = 0.2
+    loss_probability: float = 0.02
+    duplicate_probability: float = 0.005
+
+    def __post_init__(self) -> None:
+        probabilities = (self.jitter, self.loss_probability, self.duplicate_probability)
+        if not (
+            0 < self.min_delay_seconds <= self.max_delay_seconds and all(0 <= p < 1 for p in probabilities)
+        ):
+            raise InputError(f"fleet.link_options: {self} needs 0 < min <= max delay, and the rest in [0, 1)")
+
+    def create_link(self, member_index: int, rng: random.Random) -> DelaySampler:
+        low, high = self.min_delay_seconds, self.max_delay_seconds
+        typical_seconds = math.exp(rng.uniform(math.log(low), math.log(high)))
+
+        def sample_delays(now: float) -> list[float]:
+            if rng.random() < self.loss_probability:
+                return []
+            copy_count = 2 if rng.random() < self.duplicate_probability else 1
+            factors = [1 + self.jitter * (2 * rng.random() - 1) for _ in range(copy_count)]
+            return [min(max(typical_seconds * factor, low), high) for factor in factors]
+
+        return sample_delays
+
+
+def sample_no_delay(now: float) -> list[float]:
+    """The adversaries' link: nothing is late or lost."""
+    return [0.0]
+
+
+def create_link_model(config: FleetConfig) -> LinkModel:
+    return create_plugin(
+        "fleet.link_model", config.link_model, {"cellular": CellularLinks}, config.link_options
+    )

@@ -1,0 +1,173 @@
+"""Evaluating versions on held-out episodes, and the report of a run."""
+
+from collections import Counter
+from collections.abc import Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import msgspec
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.scenario import Scenario
+from fleetgrad.coordinator.entries import Round
+from fleetgrad.envs.task import Task
+from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.simulation.statistics import FleetStatistics
+
+
+class CurvePoint(msgspec.Struct):
+    hours: float
+    version: int
+    mean_return: float
+
+
+class GroupResult(msgspec.Struct):
+    group: str
+    final_return: float | None
+    thermostat_return: float | None
+    applied_count: int
+    refusal_counts: dict[str, int]
+    refusal_rate: float
+
+
+class Report(msgspec.Struct, kw_only=True):
+    algorithm: str
+    attack: str
+    seed: int
+    fleet_hours: float
+    parameter_count: int
+    committed_versions: int
+    final_return: float
+    thermostat_return: float
+    baseline_returns: dict[str, float]
+    returns_by_hour: list[float]
+    """Element h is the return after h fleet hours."""
+    mean_bytes_per_online_hour: float
+    max_bytes_in_any_hour: int
+    mean_honest_online_count: float
+    request_count: int
+    honest_refusal_rate: float
+    paused_rounds: dict[str, int]
+    """By reason."""
+    mean_row_count: float
+    mean_diagnostics: dict[str, float]
+    wall_seconds: float
+    groups: list[GroupResult]
+    curve: list[CurvePoint]
+
+
+class RunRecorder:
+    """Evaluates policies in a background thread while the run goes on."""
+
+    def __init__(self, scenario: Scenario, task: Task, spec: PolicySpec) -> None:
+        self._scenario, self._task, self._spec = scenario, task, spec
+        self._episode_indexes = np.arange(scenario.evaluation.episode_count)
+        self._executor = ThreadPoolExecutor(1)
+        self._baselines = self._executor.submit(
+            task.compute_baseline_returns, self._episode_indexes, self._episode_indexes
+        )
+        self._evaluations: list[tuple[float, int, Future[FloatArray]]] = []
+
+    @property
+    def thermostat_return(self) -> float:
+        return float(self._baselines.result()["thermostat"].mean())
+
+    @property
+    def latest_return(self) -> float | None:
+        finished = (future for _, _, future in reversed(self._evaluations) if future.done())
+        return next((float(future.result().mean()) for future in finished), None)
+
+    def is_due(self, round_count: int) -> bool:
+        """Evaluate at the configured interval and at each full hour."""
+        hours = [
+            count * self._scenario.coordinator.round_seconds // 3600
+            for count in (round_count - 1, round_count)
+        ]
+        return round_count % self._scenario.evaluation.interval_rounds == 0 or hours[0] != hours[1]
+
+    def record_policy(self, fleet_seconds: float, version: int, parameters: FloatArray) -> None:
+        if len(self._evaluations) > 2:
+            self._evaluations[-3][2].result()  # bounds the queue
+        if self._evaluations and self._evaluations[-1][1] == version:
+            future = self._evaluations[-1][2]
+        else:
+            indexes = self._episode_indexes
+            future = self._executor.submit(
+                evaluate_returns, self._spec, parameters, self._task, indexes, indexes
+            )
+        self._evaluations.append((fleet_seconds / 3600, version, future))
+
+    def create_report(
+        self, statistics: FleetStatistics, rounds: Iterable[Round], wall_seconds: float
+    ) -> Report:
+        curve = [
+            CurvePoint(hours, version, float(f.result().mean())) for hours, version, f in self._evaluations
+        ]
+        curve = list({point.hours: point for point in curve}.values())
+        self._executor.shutdown()
+        hours = curve[-1].hours
+        groups = self._create_group_results(statistics)
+        pause_counts: Counter[str] = Counter()
+        totals: dict[str, list[float]] = {}
+        row_counts = []
+        for body in rounds:
+            if body.step is None:
+                pause_counts[body.pause_reason.partition(":")[0]] += 1
+                continue
+            row_counts.append(body.row_count)
+            for name, value in body.diagnostics.items():
+                totals.setdefault(name, []).append(value)
+        return Report(
+            algorithm=self._scenario.learning.algorithm,
+            attack=self._scenario.fleet.attack,
+            seed=self._scenario.seed,
+            fleet_hours=hours,
+            parameter_count=self._spec.parameter_count,
+            committed_versions=len(row_counts) or curve[-1].version - curve[0].version,
+            final_return=curve[-1].mean_return,
+            thermostat_return=self.thermostat_return,
+            baseline_returns={
+                name: float(returns.mean()) for name, returns in self._baselines.result().items()
+            },
+            returns_by_hour=[
+                min(curve, key=lambda point: abs(point.hours - hour)).mean_return
+                for hour in range(int(hours) + 1)
+            ],
+            mean_bytes_per_online_hour=3600 * statistics.byte_count / max(statistics.online_seconds, 1e-9),
+            max_bytes_in_any_hour=statistics.max_bytes_in_any_hour,
+            mean_honest_online_count=statistics.online_seconds / (3600 * hours),
+            request_count=statistics.request_count,
+            honest_refusal_rate=next(group.refusal_rate for group in groups if group.group == "honest"),
+            paused_rounds=dict(pause_counts),
+            mean_row_count=float(np.mean(row_counts or 0)),
+            mean_diagnostics={name: float(np.mean(values)) for name, values in totals.items()},
+            wall_seconds=wall_seconds,
+            groups=groups,
+            curve=curve,
+        )
+
+    def _create_group_results(self, statistics: FleetStatistics) -> list[GroupResult]:
+        labels = np.array(self._task.get_member_labels("evaluation", self._episode_indexes))
+        final_returns = self._evaluations[-1][2].result()
+        thermostat_returns = self._baselines.result()["thermostat"]
+        results = []
+        for group in sorted({"honest", *labels.tolist(), *(group for group, _ in statistics.outcome_counts)}):
+            counts = {
+                outcome: count
+                for (name, outcome), count in statistics.outcome_counts.items()
+                if name == group
+            }
+            applied_count = counts.pop("applied", 0)
+            rows = labels == group
+            results.append(
+                GroupResult(
+                    group,
+                    float(final_returns[rows].mean()) if rows.any() else None,
+                    float(thermostat_returns[rows].mean()) if rows.any() else None,
+                    applied_count,
+                    dict(sorted(counts.items())),
+                    sum(counts.values()) / max(applied_count + sum(counts.values()), 1),
+                )
+            )
+        return results

@@ -1,0 +1,272 @@
+"""A share of the simulated fleet: real agents, their buildings, links and churn, as timed events.
+
+Virtual time and the live cluster drive the same shard. They differ in `transmit` and in the clock.
+"""
+
+import hashlib
+import heapq
+import itertools
+import math
+import random
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+
+from fleetgrad.agent.channel import Overhead, Transmission
+from fleetgrad.agent.controller import Agent, GradientRequest
+from fleetgrad.agent.identity import Identity, ReplicaAddress
+from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
+from fleetgrad.protocol.messages import Outcome, Refusal, Reply, Request, Submission
+from fleetgrad.simulation.availability import create_availability_model
+from fleetgrad.simulation.gradients import GradientJob, Trainer
+from fleetgrad.simulation.links import DelaySampler, create_link_model, sample_no_delay
+from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
+
+_SLOW_LINK_SECONDS = 200.0
+_NAME_PREFIX = "simulated-"
+
+
+@dataclass(frozen=True)
+class Provisioning:
+    """How simulated controllers get their names and keys, and reach the coordinator."""
+
+    secret: bytes = field(repr=False)
+    server_public_key: bytes
+    replicas: tuple[ReplicaAddress, ...]
+    overhead: Overhead
+    compute_seconds: float
+
+    def derive_private_key(self, member_index: int) -> bytes:
+        return hashlib.blake2b(str(member_index).encode(), key=self.secret, digest_size=KEY_SIZE).digest()
+
+    def create_devices(self, member_indexes: Sequence[int], labels: Sequence[str]) -> list[Device]:
+        return [
+            Device(
+                f"{_NAME_PREFIX}{index}", derive_public_key(self.derive_private_key(index)), {"type": label}
+            )
+            for index, label in zip(member_indexes, labels, strict=True)
+        ]
+
+
+@dataclass(slots=True, eq=False)
+class Member:
+    index: int
+    agent: Agent
+    sample_delays: DelaySampler
+    is_adversary: bool
+    groups: list[str]
+    traffic: TrafficWindow = field(default_factory=TrafficWindow)
+    host: str = ""
+    """The controller's address, which changes with every session. Empty while it is offline."""
+    session_start: float = 0.0
+    poll_time: float = math.inf
+    deferred_events: list["Event"] | None = None
+
+
+Event = tuple[float, int, Callable[..., None], Member | None, Any]
+PendingJob = tuple[Member, GradientRequest, float]
+Transmit = Callable[[Member, Transmission, float], None]
+
+
+class Shard(AgentListener):
+    def __init__(
+        self,
+        trainer: Trainer,
+        provisioning: Provisioning,
+        member_indexes: range,
+        transmit: Transmit,
+        listener: AgentListener | None = None,
+    ) -> None:
+        self.trainer = trainer
+        self.rng = np.random.default_rng([trainer.scenario.seed, member_indexes.start])
+        self.pending_jobs: list[PendingJob] = []
+        self._provisioning = provisioning
+        self._transmit = transmit
+        self._listener = listener or AgentListener()
+        self._statistics = FleetStatistics()
+        self._link_model = create_link_model(trainer.scenario.fleet)
+        self._members: dict[int, Member] = {}
+        self._events: list[Event] = []
+        self._event_numbers = itertools.count()
+        availability = create_availability_model(trainer.scenario.fleet)
+        for index in member_indexes:
+            rng = self._create_random("availability", index)
+            if index < trainer.scenario.fleet.adversary_count:
+                sessions = iter([(0.0, math.inf)])
+            else:
+                sessions = iter(availability.iterate_sessions(index, rng))
+            self._schedule_session(index, sessions)
+
+    @property
+    def next_event_time(self) -> float:
+        return self._events[0][0] if self._events else math.inf
+
+    def run_until(self, end_time: float, is_live: bool = False) -> None:
+        """Process the events up to `end_time`.
+
+        On a live clock they all happen now. In virtual time each has its own time, so an honest member that
+        waits for a gradient sits out until `submit_job`, which may then put its submission in the past.
+        """
+        events = self._events
+        while events and events[0][0] <= end_time:
+            event = heapq.heappop(events)
+            time, _, handle, member, argument = event
+            if member is not None and member.deferred_events is not None:
+                member.deferred_events.append(event)
+                continue
+            job_count = len(self.pending_jobs)
+            handle(member, argument, end_time if is_live else time)
+            if (
+                member is not None
+                and not (is_live or member.is_adversary)
+                and len(self.pending_jobs) > job_count
+            ):
+                member.deferred_events = []
+
+    def take_jobs(self) -> list[PendingJob]:
+        jobs, self.pending_jobs = self.pending_jobs, []
+        return jobs
+
+    def compute_jobs(self, pending_jobs: Sequence[PendingJob]) -> list[GradientJob]:
+        """Run the members' episodes. It touches no agent, so it may run in another thread."""
+        jobs = [
+            GradientJob(m.index, request.policy.version, request.block_indexes)
+            for m, request, _ in pending_jobs
+        ]
+        policies = [self.trainer.intern_policy(request.policy) for _, request, _ in pending_jobs]
+        self.trainer.compute_gradients(jobs, policies, self.rng)
+        return jobs
+
+    def submit_job(self, pending_job: PendingJob, job: GradientJob, time: float) -> None:
+        member, request, _ = pending_job
+        for event in member.deferred_events or ():
+            heapq.heappush(self._events, event)
+        member.deferred_events = None
+        request = replace(request, policy=Policy(job.base_version, request.policy.coefficients))
+        for _ in range(job.submission_count):
+            self._schedule(
+                time, self._submit, member, (request, self.trainer.encode_gradients(job, self.rng))
+            )
+
+    def send_to_member(self, member: Member, datagram: bytes, now: float) -> None:
+        """Put a reply on the member's link."""
+        for delay in member.sample_delays(now):
+            self._schedule(now + delay, self._deliver, member, datagram)
+
+    def get_statistics(self, now: float) -> FleetStatistics:
+        online_members = [m for m in self._members.values() if m.host and not m.is_adversary]
+        statistics = FleetStatistics(
+            online_seconds=sum(now - member.session_start for member in online_members)
+        )
+        statistics.add(self._statistics)
+        return statistics
+
+    def record_request(self, name: str, request: Request, now: float) -> None:
+        self._listener.record_request(name, request, now)
+
+    def record_reply(self, name: str, request: Request, reply: Reply | Refusal, now: float) -> None:
+        self._listener.record_reply(name, request, reply, now)
+
+    def record_policy(self, name: str, policy: Policy, now: float) -> None:
+        self._listener.record_policy(name, policy, now)
+
+    def record_outcome(self, name: str, submission: Submission, outcome: Outcome, now: float) -> None:
+        self._listener.record_outcome(name, submission, outcome, now)
+        for group in self._members[int(name.removeprefix(_NAME_PREFIX))].groups:
+            self._statistics.outcome_counts[group, outcome.code.name.lower()] += 1
+
+    def _create_random(self, purpose: str, member_index: int) -> random.Random:
+        return random.Random(f"{self.trainer.scenario.seed} {purpose} {member_index}")
+
+    def _schedule(
+        self, time: float, handle: Callable[..., None], member: Member | None, argument: Any
+    ) -> None:
+        heapq.heappush(self._events, (time, next(self._event_numbers), handle, member, argument))
+
+    def _schedule_session(self, index: int, sessions: Iterator[tuple[float, float]]) -> None:
+        session = next(sessions, None)
+        if session is not None and session[0] < 3600 * self.trainer.scenario.hours:
+            self._schedule(session[0], self._connect, self._members.get(index), (index, session[1], sessions))
+
+    def _create_member(self, index: int, now: float) -> Member:
+        trainer, provisioning = self.trainer, self._provisioning
+        identity = Identity(
+            f"{_NAME_PREFIX}{index}",
+            provisioning.derive_private_key(index),
+            provisioning.server_public_key,
+            provisioning.replicas,
+            trainer.basis.spec,
+        )
+        is_adversary = trainer.is_adversary(index)
+        agent = Agent(
+            identity,
+            now,
+            listener=self,
+            byte_budget=2**40 if is_adversary else trainer.scenario.fleet.byte_budget,
+            overhead=provisioning.overhead,
+            compute_seconds=provisioning.compute_seconds,
+            rng=self._create_random("agent", index),
+        )
+        if is_adversary:
+            return Member(index, agent, sample_no_delay, is_adversary, ["adversary"])
+        sample_delays = self._link_model.create_link(index, self._create_random("link", index))
+        groups = ["honest", *trainer.task.get_member_labels("fleet", np.array([index]))]
+        if max(sample_delays(now) + sample_delays(now), default=0) >= _SLOW_LINK_SECONDS:
+            groups.append("slow_link")
+        return Member(index, agent, sample_delays, is_adversary, groups)
+
+    def _connect(
+        self, member: Member | None, argument: tuple[int, float, Iterator[tuple[float, float]]], now: float
+    ) -> None:
+        index, end_time, sessions = argument
+        if member is None:
+            member = self._members[index] = self._create_member(index, now)
+        member.host, member.session_start = f"{index}@{now}", now
+        self._schedule(end_time, self._disconnect, member, sessions)
+        self._schedule_poll(member, now)
+
+    def _disconnect(self, member: Member, sessions: Iterator[tuple[float, float]], now: float) -> None:
+        self._statistics.online_seconds += now - member.session_start
+        member.host, member.poll_time = "", math.inf
+        self._schedule_session(member.index, sessions)
+
+    def _count_packet(self, member: Member, byte_count: int, now: float) -> None:
+        if not member.is_adversary:
+            statistics = self._statistics
+            statistics.byte_count += byte_count
+            hour_bytes = member.traffic.add_packet(byte_count, now)
+            statistics.max_bytes_in_any_hour = max(statistics.max_bytes_in_any_hour, hour_bytes)
+
+    def _schedule_poll(self, member: Member, now: float) -> None:
+        poll_time = max(member.agent.next_poll_time, now)
+        if member.host and poll_time < member.poll_time:
+            member.poll_time = poll_time
+            self._schedule(poll_time, self._poll, member, poll_time)
+
+    def _poll(self, member: Member, scheduled_time: float, now: float) -> None:
+        if scheduled_time != member.poll_time:
+            return  # an earlier poll replaced this one
+        member.poll_time = math.inf
+        for transmission in member.agent.poll(now):
+            self._statistics.request_count += not member.is_adversary
+            self._count_packet(member, len(transmission.datagram) + sum(self._provisioning.overhead), now)
+            for delay in member.sample_delays(now):
+                self._schedule(now + delay, self._transmit, member, transmission)
+        if request := member.agent.take_gradient_request():
+            self.pending_jobs.append((member, request, now))
+        self._schedule_poll(member, now)
+
+    def _submit(self, member: Member, argument: tuple[GradientRequest, dict[int, bytes]], now: float) -> None:
+        member.agent.submit(*argument)
+        self._schedule_poll(member, now)
+
+    def _deliver(self, member: Member, datagram: bytes, now: float) -> None:
+        if member.host:
+            self._count_packet(member, len(datagram) + self._provisioning.overhead.per_datagram, now)
+            member.agent.receive(datagram, now)
+            self._schedule_poll(member, now)

@@ -1,0 +1,89 @@
+"""Objects that live in worker processes and are called in lockstep."""
+
+import contextlib
+import multiprocessing
+import os
+import signal
+import traceback
+from collections.abc import Callable, Sequence
+from multiprocessing.connection import Connection
+from types import TracebackType
+from typing import Any, Self
+
+from threadpoolctl import threadpool_limits
+
+from fleetgrad.errors import FleetgradError
+
+
+def count_usable_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def _serve_calls(connection: Connection) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent ends its workers
+    try:
+        factory, arguments = connection.recv()
+        target = factory(*arguments)
+        threadpool_limits(1)
+        while True:
+            method_name, arguments = connection.recv()
+            connection.send((None, getattr(target, method_name)(*arguments)))
+    except (EOFError, BrokenPipeError):
+        return  # the parent is gone
+    except FleetgradError as error:
+        connection.send((FleetgradError(str(error)), None))
+    except Exception:
+        connection.send((RuntimeError(f"a worker failed:\n{traceback.format_exc()}"), None))
+
+
+class WorkerPool:
+    """Worker i holds `factory(*argument_lists[i])`."""
+
+    def __init__(self, factory: Callable[..., object], argument_lists: Sequence[tuple[Any, ...]]) -> None:
+        context = multiprocessing.get_context("spawn")
+        self._connections, self._processes = [], []
+        for _ in argument_lists:
+            connection, worker_connection = context.Pipe()
+            process = context.Process(target=_serve_calls, args=(worker_connection,), daemon=True)
+            process.start()
+            worker_connection.close()
+            self._connections.append(connection)
+            self._processes.append(process)
+        for connection, arguments in zip(self._connections, argument_lists, strict=True):
+            connection.send((factory, arguments))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
+        for process in self._processes:
+            process.kill()
+        for process, connection in zip(self._processes, self._connections, strict=True):
+            process.join()
+            connection.close()
+
+    def start_call(self, method_name: str, *arguments: Any) -> None:
+        self.start_calls(method_name, [arguments] * len(self._connections))
+
+    def start_calls(self, method_name: str, argument_lists: Sequence[tuple[Any, ...]]) -> None:
+        for connection, arguments in zip(self._connections, argument_lists, strict=True):
+            # A worker that failed has closed its pipe. `wait_for_results` reports why.
+            with contextlib.suppress(BrokenPipeError):
+                connection.send((method_name, arguments))
+
+    def wait_for_results(self) -> list[Any]:
+        results = []
+        for connection, process in zip(self._connections, self._processes, strict=True):
+            try:
+                error, result = connection.recv()
+            except (EOFError, ConnectionResetError) as reason:
+                process.join()
+                raise FleetgradError(
+                    f"worker pid={process.pid} ended with exit code {process.exitcode}"
+                ) from reason
+            if error is not None:
+                raise error
+            results.append(result)
+        return results
