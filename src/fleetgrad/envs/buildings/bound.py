@@ -10,7 +10,7 @@ from scipy.optimize import linprog
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, ControlProblem
+from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, SETPOINT_RANGE, ControlProblem
 
 _TANGENT_POINTS = np.concatenate([[0.0], np.geomspace(0.04, 12, 15)])  # K
 # The maximum of the tangents is piecewise linear: slope 2 p around each point p, up to the midpoints.
@@ -26,8 +26,8 @@ def _compute_impulse_responses(problem: ControlProblem) -> FloatArray:
     return np.array(responses)
 
 
-def solve_optimal_cooling(problem: ControlProblem) -> tuple[FloatArray, FloatArray]:
-    """Return each row's bound on the return, and the optimal cooling in kW, with shape (24, rows)."""
+def solve_optimal_schedule(problem: ControlProblem) -> tuple[FloatArray, FloatArray]:
+    """Return each row's bound on the return, and the optimal actions, with shape (24, rows), unclipped."""
     row_count = problem.initial_state.shape[1]
     uncooled = problem.run_schedule(np.full((HOUR_COUNT, 1), np.inf))
     uncooled_states = np.array([transition.state for transition in uncooled])
@@ -39,7 +39,7 @@ def solve_optimal_cooling(problem: ControlProblem) -> tuple[FloatArray, FloatArr
     # Variables: the cooling of each hour, then each hour's violation split into segments.
     lags = np.subtract.outer(np.arange(HOUR_COUNT), np.arange(HOUR_COUNT))
     violation_sums = sparse.kron(np.vstack([np.eye(HOUR_COUNT)] * 2), np.ones((1, len(_SEGMENT_SLOPES))))
-    cooling = np.empty((HOUR_COUNT, row_count))
+    actions = np.empty((HOUR_COUNT, row_count))
     for row in range(row_count):
         drops = np.tril(responses[lags, 0, row])
         violation_prices = np.outer(problem.discomfort_prices[:, row], _SEGMENT_SLOPES)
@@ -53,5 +53,5 @@ def solve_optimal_cooling(problem: ControlProblem) -> tuple[FloatArray, FloatArr
         if not solution.success:
             raise ArithmeticError(f"the linear program of row={row} failed: {solution.message}")
         bounds[row] -= solution.fun
-        cooling[:, row] = solution.x[:HOUR_COUNT]
-    return bounds, cooling
+        actions[:, row] = (deviations[:, row] - drops @ solution.x[:HOUR_COUNT]) / SETPOINT_RANGE
+    return bounds, actions

@@ -90,9 +90,14 @@ class Observer:
         self._smoothed_indoor = self._smoothed_indoor + _SMOOTHING_WEIGHT * change
         self._load_ratio = cooling / self._nameplate.cooling_capacity
 
-    def get_observations(self, hour: int) -> FloatArray:
+    def get_unscaled_observations(self, hour: int) -> FloatArray:
         values = self._values[hour % HOUR_COUNT]
         values[0], values[1], values[2] = self._indoor, self._smoothed_indoor, self._load_ratio
-        observations: FloatArray = np.subtract(values.T, _OFFSETS, order="C")
+        observations: FloatArray = values.T.copy()
+        return observations
+
+    def get_observations(self, hour: int) -> FloatArray:
+        observations = self.get_unscaled_observations(hour)
+        observations -= _OFFSETS
         observations /= _SCALES
         return observations

@@ -1,0 +1,1 @@
+"""Evaluation reports and exports of a trained policy."""

@@ -1,0 +1,81 @@
+"""The building task's results in physical units."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS
+from fleetgrad.envs.buildings.problem import ControlProblem, Transition
+from fleetgrad.reports.statistics import Comparison, compare_controllers
+
+REBOUND_HOURS = 2
+PROFILE_HOURS = range(-10, 7)
+"""The hours of a profile, relative to the start of the day's first event."""
+
+
+@dataclass(frozen=True)
+class EventProfile:
+    """Means over the days with an event, one value per hour of PROFILE_HOURS that some day contains."""
+
+    hours: list[int]
+    power_kw: list[float]
+    indoor_temperature: list[float]
+    """K above the preferred temperature, at the end of the hour."""
+
+
+class DayRecord:
+    """What one controller did on the days of `problem`. Hourly arrays have shape (24, rows)."""
+
+    def __init__(self, problem: ControlProblem, transitions: list[Transition]) -> None:
+        states, cooling, violations, _ = (np.array(values) for values in zip(*transitions, strict=True))
+        self.power = cooling / problem.model.coefficient_of_performance
+        self.indoor_temperature = states[:, 0] - problem.buildings.nameplate.preferred_temperature
+        self.discomfort = (violations * problem.occupied_hours).sum(axis=0)
+        stored_heat = (problem.model.capacitances * (states[-1] - problem.initial_state)).sum(axis=0)
+        self.cost = (self.power * problem.days.prices).sum(axis=0) + problem.stored_heat_price * stored_heat
+
+
+def _compare_power(records: dict[str, DayRecord], is_selected: BoolArray) -> Comparison:
+    """Compare the mean power over the selected hours, on the days that have any."""
+    hour_counts = is_selected.sum(axis=0)
+    rows = hour_counts > 0
+    return compare_controllers(
+        {
+            name: (record.power * is_selected).sum(axis=0)[rows] / hour_counts[rows]
+            for name, record in records.items()
+        }
+    )
+
+
+def compare_records(problem: ControlProblem, records: dict[str, DayRecord]) -> dict[str, Comparison]:
+    """Return the metrics per building and day. Event metrics are absent if no day has an event."""
+    discomfort = {name: record.discomfort for name, record in records.items()}
+    metrics = {
+        "cost": compare_controllers({name: record.cost for name, record in records.items()}),
+        "energy_kwh": compare_controllers(
+            {name: record.power.sum(axis=0) for name, record in records.items()}
+        ),
+        "peak_kw": compare_controllers({name: record.power.max(axis=0) for name, record in records.items()}),
+        "discomfort_kelvin_hours": compare_controllers(discomfort),
+        "discomfort_p95_kelvin_hours": compare_controllers(discomfort, percentile=95),
+    }
+    is_event = problem.days.events.is_active
+    last_event_hour = np.maximum.accumulate(np.where(is_event, HOURS, -np.inf), axis=0)
+    is_rebound = ~is_event & (HOURS - last_event_hour <= REBOUND_HOURS)
+    for name, is_selected in (("event_kw", is_event), ("rebound_kw", is_rebound)):
+        if is_selected.any():
+            metrics[name] = _compare_power(records, is_selected)
+    return metrics
+
+
+def compute_event_profile(problem: ControlProblem, record: DayRecord) -> EventProfile:
+    is_event = problem.days.events.is_active
+    start_hours = np.where(is_event.any(axis=0), is_event.argmax(axis=0), 2 * HOUR_COUNT)
+    offsets: FloatArray = HOURS - start_hours
+    hours = [hour for hour in PROFILE_HOURS if (offsets == hour).any()]
+    return EventProfile(
+        hours,
+        [float(record.power[offsets == hour].mean()) for hour in hours],
+        [float(record.indoor_temperature[offsets == hour].mean()) for hour in hours],
+    )

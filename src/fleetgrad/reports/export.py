@@ -1,0 +1,97 @@
+"""Writes a policy as safetensors or ONNX, with what a consumer needs to run it. No pickle is involved."""
+
+import dataclasses
+import json
+from collections.abc import Mapping
+from pathlib import Path
+
+from safetensors import safe_open
+from safetensors.numpy import save
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.task import DescribedTask, ObservationField, Task
+from fleetgrad.errors import InputError
+from fleetgrad.policy.heads import MEAN_LIMIT
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.policy.weights import compute_parameter_digest, convert_to_tensors, read_parameters
+
+FORMAT_VERSION = "1"
+_OUTPUT_RULES = {
+    "continuous": f"clip({MEAN_LIMIT} * output / sqrt(1 + output^2), -1, 1)",
+    "discrete": "argmax(output)",
+}
+
+
+def _get_observation_schema(task: Task) -> dict[str, ObservationField]:
+    if isinstance(task, DescribedTask):
+        return task.observation_schema
+    return dict.fromkeys(task.observation_names, ObservationField("", 0.0, 1.0))
+
+
+def _encode_observation_schema(task: Task) -> list[dict[str, str | float]]:
+    return [{"name": name, **field._asdict()} for name, field in _get_observation_schema(task).items()]
+
+
+def export_policy(
+    task: Task,
+    spec: PolicySpec,
+    parameters: FloatArray,
+    path: Path,
+    origin: Mapping[str, object] | None = None,
+) -> str:
+    """Write the format that the suffix of `path` names, and return the checksum of the parameters.
+
+    `origin` is recorded as JSON, for example the version number and its hash.
+    """
+    checksum = compute_parameter_digest(parameters)
+    metadata = {
+        "fleetgrad_format_version": FORMAT_VERSION,
+        "checksum": checksum,
+        "spec": json.dumps(dataclasses.asdict(spec)),
+        "observations": json.dumps(_encode_observation_schema(task)),
+        "activation": "tanh",
+        "action_rule": _OUTPUT_RULES[spec.action_kind],
+        "action_description": task.action_description if isinstance(task, DescribedTask) else "",
+        "origin": json.dumps(dict(origin or {})),
+    }
+    suffix = path.suffix.lower()
+    if suffix == ".safetensors":
+        content = save(convert_to_tensors(spec, parameters), metadata)
+    elif suffix == ".onnx":
+        try:
+            from fleetgrad.reports.onnx_graph import encode_onnx_model
+        except ImportError as error:
+            raise InputError(f"{path}: ONNX export needs: pip install 'fleetgrad[onnx]'") from error
+        content = encode_onnx_model(spec, parameters, list(_get_observation_schema(task).values()), metadata)
+    else:
+        raise InputError(f"{path}: suffix={path.suffix!r}; expected .safetensors or .onnx")
+    # A rename, so that a failed write leaves an earlier export intact.
+    partial_path = path.with_name(f"{path.name}.partial")
+    try:
+        partial_path.write_bytes(content)
+        partial_path.replace(path)
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
+    return checksum
+
+
+def read_exported_parameters(task: Task, spec: PolicySpec, path: Path) -> FloatArray:
+    """Read safetensors weights. If `export_policy` wrote them, verify the checksum and the observations."""
+    parameters = read_parameters(spec, path)
+    with safe_open(path, "numpy") as file:
+        metadata = file.metadata() or {}
+    if "fleetgrad_format_version" not in metadata:
+        return parameters
+    expected_values = {
+        "fleetgrad_format_version": FORMAT_VERSION,
+        "checksum": compute_parameter_digest(parameters),
+        "observations": json.dumps(_encode_observation_schema(task)),
+        "action_rule": _OUTPUT_RULES[spec.action_kind],
+    }
+    for name, expected in expected_values.items():
+        if metadata.get(name) != expected:
+            raise InputError(
+                f"{path}: records {name}={metadata.get(name, '')[:200]!r}, but its weights and "
+                f"the scenario give {expected[:200]!r}"
+            )
+    return parameters

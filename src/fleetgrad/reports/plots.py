@@ -1,0 +1,130 @@
+"""Draws a `PolicyReport`."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH
+from fleetgrad.errors import InputError
+from fleetgrad.reports.evaluation import PolicyReport
+from fleetgrad.reports.statistics import Comparison, Estimate
+
+_COLORS = {
+    "policy": "#0072B2",
+    "thermostat": "#7F7F7F",
+    "precooling": "#E69F00",
+    "perfect_foresight": "#009E73",
+}
+_METRIC_TITLES = {
+    "return": "Return per episode (higher is better)",
+    "cost": "Energy cost per day",
+    "event_kw": "Power during events (kW)",
+    "discomfort_kelvin_hours": "Discomfort per day (K·h)",
+    "discomfort_p95_kelvin_hours": "Discomfort, 95th percentile (K·h)",
+}
+
+
+def _format_label(name: str) -> str:
+    return name.replace("_", " ").replace("$", r"\$")  # Matplotlib reads $...$ as a formula
+
+
+def _compute_error_bars(estimates: Sequence[Estimate]) -> list[list[float]]:
+    return [
+        [max(estimate.value - estimate.low, 0) for estimate in estimates],
+        [max(estimate.high - estimate.value, 0) for estimate in estimates],
+    ]
+
+
+def _draw_metric(title: str, comparison: Comparison, axes: Axes) -> None:
+    names, estimates = list(comparison.estimates), list(comparison.estimates.values())
+    bars = axes.bar(
+        [_format_label(name).replace(" ", "\n") for name in names],
+        [estimate.value for estimate in estimates],
+        yerr=_compute_error_bars(estimates),
+        color=[_COLORS.get(name, "#CC79A7") for name in names],
+    )
+    axes.bar_label(bars, fmt="%.2f", padding=2)
+    axes.margins(y=0.12)
+    axes.set_title(title)
+
+
+def _draw_groups(groups: dict[str, Comparison], axes: Axes) -> None:
+    names = list(next(iter(groups.values())).differences)
+    for offset, name in enumerate(names):
+        estimates = [comparison.differences[name] for comparison in groups.values()]
+        axes.errorbar(
+            [estimate.value for estimate in estimates],
+            [index + 0.22 * (offset - (len(names) - 1) / 2) for index in range(len(groups))],
+            xerr=_compute_error_bars(estimates),
+            fmt="o",
+            markersize=4,
+            color=_COLORS.get(name),
+        )
+    axes.axvline(0, color=_COLORS["thermostat"])
+    labels = [f"{_format_label(label)} ({group.episode_count})" for label, group in groups.items()]
+    axes.set_yticks(range(len(groups)), labels)
+    axes.invert_yaxis()
+    axes.set_title("Return minus the thermostat's")
+
+
+def _draw_power_profile(report: PolicyReport, axes: Axes) -> None:
+    for name, profile in report.event_profiles.items():
+        edges = [*profile.hours, profile.hours[-1] + 1]
+        axes.stairs(profile.power_kw, edges, baseline=None, color=_COLORS[name], linewidth=1.6)
+    axes.axvline(0, color="black", linewidth=0.8)
+    axes.set(title="Power on event days (kW)", xlabel="Hours since the event's start", ylim=(0, None))
+
+
+def _draw_temperature_profile(report: PolicyReport, axes: Axes) -> None:
+    axes.axhspan(-COMFORT_HALF_WIDTH, COMFORT_HALF_WIDTH, color="0.93", label="comfort band")
+    for name, profile in report.event_profiles.items():
+        axes.plot([hour + 1 for hour in profile.hours], profile.indoor_temperature, color=_COLORS[name])
+    axes.axvline(0, color="black", linewidth=0.8)
+    axes.set(title="Indoor minus preferred temperature (K)", xlabel="Hours since the event's start")
+    axes.legend(frameon=False, loc="lower right")
+
+
+def _draw_learning_curve(
+    report: PolicyReport, returns_by_hour: Sequence[tuple[float, float]], axes: Axes
+) -> None:
+    for name, estimate in report.metrics["return"].estimates.items():
+        if name != "policy":
+            axes.axhline(estimate.value, color=_COLORS.get(name, "#CC79A7"), linestyle="--")
+    axes.plot(*zip(*returns_by_hour, strict=True), color=_COLORS["policy"])
+    axes.set(title="Return during training", xlabel="Fleet hours")
+
+
+def plot_report(
+    report: PolicyReport, path: Path, returns_by_hour: Sequence[tuple[float, float]] = ()
+) -> None:
+    """Write the figure in the format of the suffix of `path`.
+
+    `returns_by_hour` holds (fleet hour, return) pairs. If given, they replace the panel of final returns.
+    """
+    panels: list[Callable[[Axes], None]] = [
+        partial(_draw_metric, title, report.metrics[name])
+        for name, title in _METRIC_TITLES.items()
+        if name in report.metrics
+    ]
+    if returns_by_hour:
+        panels[0] = partial(_draw_learning_curve, report, returns_by_hour)
+    if report.event_profiles:
+        panels += [partial(_draw_power_profile, report), partial(_draw_temperature_profile, report)]
+    if len(report.returns_by_group) > 1:
+        panels.append(partial(_draw_groups, report.returns_by_group))
+
+    column_count = min(len(panels), 4)
+    row_count = -(-len(panels) // column_count)
+    figure = Figure(figsize=(max(4.2 * column_count, 6), 3.7 * row_count), layout="constrained")
+    for index, draw_panel in enumerate(panels, 1):
+        axes = figure.add_subplot(row_count, column_count, index)
+        axes.spines[["top", "right"]].set_visible(False)
+        draw_panel(axes)
+    figure.suptitle(f"{report.metrics['return'].episode_count:,} held-out episodes, 95% confidence intervals")
+    try:
+        figure.savefig(path, dpi=110)
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot write the plot to {path}: {error}") from error
