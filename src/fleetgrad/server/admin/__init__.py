@@ -1,0 +1,1 @@
+"""Administration and monitoring: the API, its server, metrics and the dashboard."""

@@ -1,0 +1,64 @@
+"""The rules that enrolled devices must satisfy."""
+
+from collections.abc import Iterable
+
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
+
+MAX_TEXT_LENGTH = 128
+MAX_LABEL_COUNT = 16
+
+_FIELD_PRIME = 2**255 - 19
+_SMALL_ORDER_COORDINATES = frozenset(
+    {
+        0,
+        1,
+        _FIELD_PRIME - 1,
+        0x00B8495F16056286FDB1329CEB8D09DA6AC49FF1FAE35616AEB8413B7C7AEBE0,
+        0x57119FD0DD4E22D8868E1C58C45C44045BEF839C55B1D0B1248C50A3BC959C5F,
+    }
+)
+"""The Curve25519 points whose shared secret is zero. Listing them avoids a scalar multiplication per key."""
+
+
+def is_usable_public_key(public_key: bytes) -> bool:
+    coordinate = int.from_bytes(public_key, "little") % 2**255 % _FIELD_PRIME
+    return len(public_key) == KEY_SIZE and coordinate not in _SMALL_ORDER_COORDINATES
+
+
+def _is_valid_text(text: str) -> bool:
+    return 0 < len(text) <= MAX_TEXT_LENGTH and text.isprintable() and text == text.strip()
+
+
+def validate_device(device: Device) -> None:
+    rule = "must have 1 to 128 printable characters, with no space at either end"
+    if not _is_valid_text(device.name):
+        raise InputError(f"name={device.name[:200]!r} {rule}")
+    if not is_usable_public_key(device.public_key):
+        raise InputError(f"the public_key of name={device.name!r} is not a usable 32-byte X25519 key")
+    if len(device.labels) > MAX_LABEL_COUNT:
+        raise InputError(f"name={device.name!r} has {len(device.labels)} labels, above {MAX_LABEL_COUNT}")
+    for key, value in device.labels.items():
+        if not (_is_valid_text(key) and _is_valid_text(value)) or "=" in key:
+            raise InputError(
+                f"label {key[:200]!r}={value[:200]!r} of name={device.name!r}: key and value {rule}, "
+                "and the key must not contain '='"
+            )
+
+
+def create_collision_error(name: str, other_name: str) -> InputError:
+    return InputError(f"name={name!r} has the same agent ID as name={other_name!r}; rename it")
+
+
+def index_devices(devices: Iterable[Device]) -> dict[int, Device]:
+    """Validate `devices` and return them by agent ID. Exact repetitions are dropped."""
+    devices_by_id: dict[int, Device] = {}
+    for device in devices:
+        validate_device(device)
+        first_device = devices_by_id.setdefault(compute_agent_id(device.name), device)
+        if first_device.name != device.name:
+            raise create_collision_error(device.name, first_device.name)
+        if first_device != device:
+            raise InputError(f"name={device.name!r} is listed twice, with different keys or labels")
+    return devices_by_id

@@ -1,0 +1,103 @@
+"""Serving the admin API from confirmed state, and committing administrators' entries."""
+
+import asyncio
+import contextlib
+import logging
+import time
+
+import msgspec
+from aiohttp import web
+
+from fleetgrad.coordinator.genesis import read_job
+from fleetgrad.errors import InputError
+from fleetgrad.server.admin import api, queries
+from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.status import StatusCollector
+from fleetgrad.server.admin.writes import plan_write
+from fleetgrad.server.cluster.connections import create_document_response
+from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
+from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
+
+QUORUM_TIMEOUT_SECONDS = 1.0
+ARCHIVE_TIMEOUT_SECONDS = 3.0
+WRITE_TIMEOUT_SECONDS = 8.0
+ROUND_PRIORITY_SECONDS = 3.0
+"""For this long after a round is due, writes wait for its entry instead of competing for the index."""
+
+_DECODER = msgspec.msgpack.Decoder(api.Request)
+
+logger = logging.getLogger(__name__)
+
+
+class AdminService:
+    def __init__(
+        self, follower: ArchiveFollower, reader: ArchiveReader, log: CommitLog, collector: StatusCollector
+    ) -> None:
+        self._follower = follower
+        self._reader = reader
+        self._log = log
+        self._collector = collector
+        self._write_lock = asyncio.Lock()
+
+    async def serve_request(self, http_request: web.Request) -> web.Response:
+        try:
+            request = _DECODER.decode(await http_request.read())
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            return web.Response(status=400, text=f"invalid request: {error}")
+        try:
+            return create_document_response(await self._answer_request(request))
+        except InputError as error:
+            return web.Response(status=400, text=str(error))
+        except (api.UnavailableError, EtcdError, TrimmedError) as error:
+            return web.Response(status=503, text=str(error))
+
+    async def _wait_for_index(self, index: int) -> None:
+        if not await self._follower.wait_for_index(index, ARCHIVE_TIMEOUT_SECONDS):
+            raise api.UnavailableError(
+                f"catching up: the archive is at index={self._follower.state.head_index} of {index}"
+            )
+
+    async def _synchronize_archive(self) -> None:
+        await self._wait_for_index(await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS))
+
+    async def _answer_request(self, request: api.Request) -> object:
+        if isinstance(request, api.GetStatus) and not request.requires_quorum:
+            return await self._collector.collect_status(self._follower.state, has_quorum=False)
+        await self._synchronize_archive()
+        run_query = self._reader.run_query
+        match request:
+            case api.WriteRequest():
+                return await self._commit_write(request)
+            case api.GetStatus():
+                return await self._collector.collect_status(self._follower.state, has_quorum=True)
+            case api.GetHeadIndex():
+                return self._follower.state.head_index
+            case api.GetJob():
+                return await run_query(read_job), self._follower.state.spec
+            case api.GetPolicy():
+                return await run_query(queries.get_policy, request.version)
+            case api.ReadEntries():
+                return await run_query(queries.read_entry_page, request.first_index, request.max_count)
+
+    async def _wait_for_due_round(self) -> None:
+        round_index = self._follower.state.round_index
+        while (
+            self._follower.state.round_index == round_index
+            and 0 <= time.monotonic() - self._follower.clock.close_time < ROUND_PRIORITY_SECONDS
+        ):
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _commit_write(self, request: api.WriteRequest) -> api.WriteResult:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
+                while True:
+                    await self._wait_for_due_round()
+                    plan = await self._reader.run_query(plan_write, request)
+                    if plan.entry is None:
+                        return plan.result
+                    if await self._log.append(plan.result.head_index, plan.entry):
+                        fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
+                        logger.info("committed an administrator's entry", extra={"fields": fields})
+                        return plan.result
+                    await self._wait_for_index(plan.result.head_index)
+        raise api.UnavailableError(f"the write exceeded timeout_seconds={WRITE_TIMEOUT_SECONDS}")

@@ -1,0 +1,93 @@
+"""Collecting the status of the cluster from its archivers and gateway workers."""
+
+import asyncio
+import contextlib
+import time
+
+import aiohttp
+
+from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.admin import api, queries
+from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.cluster.archiver_client import ArchiverClient
+from fleetgrad.server.cluster.connections import create_local_etcd_client, fetch_document
+from fleetgrad.server.cluster.election import read_leader_name
+from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
+from fleetgrad.storage.commit_log import EtcdError
+
+PROBE_TIMEOUT_SECONDS = 0.5
+
+
+def summarize_workers(workers: list[GatewayStatus | None]) -> str:
+    """Return a `ReplicaStatus.state`."""
+    reasons = {worker.refusal_reason if worker else "unreachable" for worker in workers}
+    if "" in reasons:
+        return "serving" if len(reasons) == 1 else "degraded"
+    return min(reasons)
+
+
+def get_pause_reason(state: State) -> str:
+    """An operator's pause or resumption shows at once, before a round records it."""
+    if state.operator_pause_reason:
+        return f"operator: {state.operator_pause_reason}"
+    return "" if state.pause_reason.startswith("operator:") else state.pause_reason
+
+
+class StatusCollector:
+    def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession, reader: ArchiveReader) -> None:
+        self._config = config
+        self._session = session
+        self._reader = reader
+
+    def _format_url(self, replica: ReplicaAddress, port: int) -> str:
+        is_local = replica.name == self._config.name
+        return self._config.format_local_url(port) if is_local else replica.format_url(port)
+
+    async def fetch_workers(self, replica: ReplicaAddress) -> list[GatewayStatus | None]:
+        urls = [self._format_url(replica, port) + STATUS_PATH for port in replica.gateway_ports]
+        return await asyncio.gather(
+            *(fetch_document(self._session, url, GatewayStatus, PROBE_TIMEOUT_SECONDS) for url in urls)
+        )
+
+    async def fetch_leader_name(self) -> str | None:
+        with contextlib.suppress(EtcdError):
+            return await read_leader_name(create_local_etcd_client(self._config, self._session))
+        return None
+
+    async def _fetch_replica_status(
+        self, replica: ReplicaAddress, head_index: int, leader: str | None
+    ) -> api.ReplicaStatus:
+        archiver = ArchiverClient(self._session, self._format_url(replica, replica.archiver_port))
+        archive, workers = await asyncio.gather(
+            archiver.fetch_status(PROBE_TIMEOUT_SECONDS), self.fetch_workers(replica)
+        )
+        return api.ReplicaStatus(
+            name=replica.name,
+            state=summarize_workers(workers),
+            is_leader=replica.name == leader,
+            lag_entries=max(head_index - archive.head_index, 0) if archive else None,
+            pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
+            bytes_received=sum(worker.counters.get("bytes_received", 0) for worker in workers if worker),
+            bytes_sent=sum(worker.counters.get("bytes_sent", 0) for worker in workers if worker),
+        )
+
+    async def collect_status(self, state: State, has_quorum: bool) -> api.ClusterStatus:
+        leader = await self.fetch_leader_name() if has_quorum else None
+        enrolled_count, revoked_count = await self._reader.run_query(queries.count_agents)
+        commit_unix_time = await self._reader.run_query(queries.get_commit_unix_time)
+        return api.ClusterStatus(
+            has_quorum=has_quorum,
+            version=state.version,
+            round_index=state.round_index,
+            head_index=state.head_index,
+            pause_reason=get_pause_reason(state),
+            leader=leader,
+            commit_age_seconds=round(max(time.time() - commit_unix_time, 0.0), 3),
+            enrolled_count=enrolled_count,
+            revoked_count=revoked_count,
+            active_count=state.active_count,
+            replicas=await asyncio.gather(
+                *(self._fetch_replica_status(r, state.head_index, leader) for r in self._config.replicas)
+            ),
+        )

@@ -1,0 +1,61 @@
+"""Run the admin API of a replica."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Iterable
+
+from aiohttp import web
+
+from fleetgrad.config.replica import ReplicaConfig, load_replica_config
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.service import AdminService
+from fleetgrad.server.admin.status import StatusCollector
+from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session
+from fleetgrad.server.cluster.tls import create_admin_server_context
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.runtime import create_argument_parser, run_process
+from fleetgrad.storage.commit_log import CommitLog
+
+
+@contextlib.asynccontextmanager
+async def _serve_routes(
+    host: str, port: int, routes: Iterable[web.RouteDef], ssl_context: ssl.SSLContext | None
+) -> AsyncIterator[None]:
+    application = web.Application(client_max_size=api.MAX_REQUEST_BYTES)
+    application.add_routes(routes)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=ssl_context).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+async def serve_admin(config: ReplicaConfig) -> None:
+    follower = ArchiveFollower(config.archive_path)
+    reader = ArchiveReader(config.archive_path)
+    async with create_session(config) as session:
+        collector = StatusCollector(config, session, reader)
+        service = AdminService(
+            follower, reader, CommitLog(create_local_etcd_client(config, session)), collector
+        )
+        routes = [web.post(api.ADMIN_PATH, service.serve_request)]
+        async with (
+            _serve_routes(
+                config.listen_host, config.address.admin_port, routes, create_admin_server_context(config)
+            ),
+            asyncio.TaskGroup() as tasks,
+        ):
+            tasks.create_task(follower.poll_archive(0.02))
+
+
+def main() -> None:
+    config = load_replica_config(create_argument_parser(__doc__).parse_args().config)
+    run_process(config.name, "admin", lambda: serve_admin(config))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+"""The gateway worker: the sockets and the clock around `coordinator.gateway.Gateway`."""

@@ -1,0 +1,21 @@
+"""What a gateway worker serves to other replicas on its internal port."""
+
+import msgspec
+
+from fleetgrad.coordinator.slots import SlotSpan
+
+CANDIDATES_PATH = "/v1/candidates"
+STATUS_PATH = "/v1/status"
+
+
+class CandidateQuery(msgspec.Struct, frozen=True):
+    span: SlotSpan
+    block_index: int
+
+
+class GatewayStatus(msgspec.Struct, frozen=True):
+    refusal_reason: str
+    """Why the worker refuses every request: `no_quorum` or `catching_up`. Empty while it serves."""
+    pending_agent_count: int
+    counters: dict[str, int]
+    """Totals since the worker started."""

@@ -1,0 +1,123 @@
+"""Driving the gateway: batched head confirmations, refusals without a majority, and the peer API."""
+
+import asyncio
+import contextlib
+import logging
+import sqlite3
+import time
+
+import msgspec
+from aiohttp import web
+
+from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
+from fleetgrad.protocol.messages import RefusalReason
+from fleetgrad.server.cluster.connections import create_document_response
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, STATUS_PATH, CandidateQuery, GatewayStatus
+from fleetgrad.storage.commit_log import CommitLog, EtcdError
+
+MIN_CONFIRMATION_INTERVAL_SECONDS = 0.025
+"""Each confirmation is a synced write on a majority of replicas, so requests share them."""
+IDLE_CONFIRMATION_INTERVAL_SECONDS = 0.5
+"""Without requests, confirmations continue, so that waiting exchanges learn of a lost majority."""
+QUORUM_TIMEOUT_SECONDS = 1.5
+"""Longer than an etcd election, so that a failover delays requests instead of refusing them."""
+ARCHIVE_TIMEOUT_SECONDS = 1.0
+_ANSWERS_PER_ITERATION = 256
+
+logger = logging.getLogger(__name__)
+
+
+class GatewayService:
+    def __init__(self, follower: ArchiveFollower, log: CommitLog, server_private_key: bytes) -> None:
+        self._follower = follower
+        self._log = log
+        self._gateway = Gateway(follower.archive, server_private_key)
+        self._time_scale = follower.state.config.time_scale
+        self._has_requests = asyncio.Event()
+        self._is_confirmed = False
+        self._refusal_reason: RefusalReason | None = None
+        """Set after a failed confirmation. Requests are refused at once until one succeeds."""
+        follower.on_change = self._advance_gateway
+        self._advance_gateway()
+
+    def _get_fleet_time(self) -> float:
+        return time.monotonic() * self._time_scale
+
+    def _advance_gateway(self) -> None:
+        self._gateway.round_close_time = self._follower.clock.close_time * self._time_scale
+        self._gateway.advance(self._get_fleet_time())
+
+    def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
+        self._gateway.receive(datagram, host, send, self._get_fleet_time(), has_connection)
+        if self._refusal_reason is not None:
+            self._gateway.refuse(self._gateway.take_unconfirmed(), self._refusal_reason)
+        else:
+            self._has_requests.set()
+
+    async def serve_batches(self) -> None:
+        while True:
+            start_time = time.monotonic()
+            self._has_requests.clear()
+            await self._serve_batch()
+            await asyncio.sleep(start_time + MIN_CONFIRMATION_INTERVAL_SECONDS - time.monotonic())
+            if self._refusal_reason is None:
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_requests.wait(), IDLE_CONFIRMATION_INTERVAL_SECONDS)
+
+    async def _serve_batch(self) -> None:
+        # The batch is fixed first: a confirmation that started before a request says nothing about it.
+        batch = self._gateway.take_unconfirmed()
+        reason = await self._synchronize_archive()
+        if reason != self._refusal_reason:
+            if reason is None:
+                logger.info("serving requests again")
+            else:
+                logger.warning("refusing every request", extra={"fields": {"reason": reason.name.lower()}})
+        self._refusal_reason, self._is_confirmed = reason, reason is None
+        if reason is not None:
+            self._gateway.refuse(
+                batch + self._gateway.take_unconfirmed() + self._gateway.take_waiting(), reason
+            )
+            return
+        for offset in range(0, len(batch), _ANSWERS_PER_ITERATION):
+            for exchange in batch[offset : offset + _ANSWERS_PER_ITERATION]:
+                self._answer_exchange(exchange)
+            await asyncio.sleep(0)  # lets the sockets and the learner's query run during a burst
+
+    async def _synchronize_archive(self) -> RefusalReason | None:
+        """Bring the archive to a head that a majority confirms, or return why that failed."""
+        try:
+            head_index = await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS)
+        except EtcdError:
+            return RefusalReason.NO_QUORUM
+        is_current = await self._follower.wait_for_index(head_index, ARCHIVE_TIMEOUT_SECONDS)
+        return None if is_current else RefusalReason.CATCHING_UP
+
+    def _answer_exchange(self, exchange: Exchange) -> None:
+        """A request that triggers a defect must not end the worker and discard all pending submissions."""
+        try:
+            self._gateway.answer([exchange], self._get_fleet_time())
+        except sqlite3.DatabaseError:
+            raise
+        except Exception:
+            logger.exception("cannot answer agent_index=%d", exchange.session.agent_index)
+            self._gateway.counters["dropped_internal_error"] += 1
+            exchange.send([])
+
+    def list_peer_routes(self) -> list[web.RouteDef]:
+        return [web.post(CANDIDATES_PATH, self._serve_candidates), web.get(STATUS_PATH, self._serve_status)]
+
+    async def _serve_candidates(self, request: web.Request) -> web.Response:
+        query = msgspec.msgpack.decode(await request.read(), type=CandidateQuery)
+        return create_document_response(self._gateway.list_candidates(query.span, query.block_index))
+
+    async def _serve_status(self, request: web.Request) -> web.Response:
+        reason = self._refusal_reason or RefusalReason.CATCHING_UP
+        return create_document_response(
+            GatewayStatus(
+                "" if self._is_confirmed else reason.name.lower(),
+                self._gateway.pending.agent_count,
+                dict(self._gateway.counters),
+            )
+        )

@@ -1,0 +1,1 @@
+"""The learner: closes rounds and commits them while its replica is elected."""

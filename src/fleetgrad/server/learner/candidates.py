@@ -1,0 +1,75 @@
+"""Pulling a round's submissions from every gateway worker, with a bounded wait."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterable
+
+import aiohttp
+import msgspec
+
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, CandidateQuery
+
+DEFAULT_WAIT_SECONDS = 0.4
+UNRESPONSIVE_WAIT_SECONDS = 0.05
+MAX_WAIT_SECONDS = 3.0
+
+_DECODER = msgspec.msgpack.Decoder(list[Candidate])
+
+logger = logging.getLogger(__name__)
+
+
+class CandidateCollector:
+    """Waits for each worker according to its last response time.
+
+    A frozen worker delays one round, not every round. A slow worker misses one round, and is then given
+    twice the time that it needed. Submissions that miss a round stay pending.
+    """
+
+    def __init__(self, session: aiohttp.ClientSession, gateway_urls: Iterable[str]) -> None:
+        self._session = session
+        self._wait_seconds = dict.fromkeys(gateway_urls, DEFAULT_WAIT_SECONDS)
+        self._requests: set[asyncio.Task[list[Candidate]]] = set()
+
+    async def collect_candidates(self, state: State) -> list[Candidate]:
+        query = msgspec.msgpack.encode(CandidateQuery(state.slot_span, state.active_block))
+        start_time = time.monotonic()
+        wait_seconds = dict(self._wait_seconds)
+        requests = {url: asyncio.create_task(self._fetch_candidates(url, query)) for url in wait_seconds}
+        for url, request in requests.items():
+            self._requests.add(request)  # a late request keeps running, to measure the response time
+            request.add_done_callback(self._requests.discard)
+            await asyncio.wait([request], timeout=max(start_time + wait_seconds[url] - time.monotonic(), 0))
+        candidates = []
+        for url, request in requests.items():
+            if request.done():
+                candidates += request.result()
+            else:
+                self._record_failure(url, f"no response within {wait_seconds[url]:.2f} s")
+        return candidates
+
+    async def _fetch_candidates(self, url: str, query: bytes) -> list[Candidate]:
+        start_time = time.monotonic()
+        try:
+            async with self._session.post(
+                url + CANDIDATES_PATH,
+                data=query,
+                timeout=aiohttp.ClientTimeout(total=MAX_WAIT_SECONDS),
+                raise_for_status=True,
+            ) as response:
+                candidates = _DECODER.decode(await response.read())
+        except TimeoutError:
+            return []
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            self._record_failure(url, f"{type(error).__name__}: {error}")
+            return []
+        response_seconds = time.monotonic() - start_time
+        self._wait_seconds[url] = min(max(2 * response_seconds, DEFAULT_WAIT_SECONDS), MAX_WAIT_SECONDS)
+        return candidates
+
+    def _record_failure(self, url: str, cause: str) -> None:
+        if self._wait_seconds[url] != UNRESPONSIVE_WAIT_SECONDS:
+            logger.warning("closing rounds without the gateway at %s: %s", url, cause)
+        self._wait_seconds[url] = UNRESPONSIVE_WAIT_SECONDS

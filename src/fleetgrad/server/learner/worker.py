@@ -1,0 +1,106 @@
+"""The learning computation, on its own thread so that it never delays the event loop."""
+
+import asyncio
+import hashlib
+import logging
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+from fleetgrad.coordinator.entries import Round
+from fleetgrad.coordinator.genesis import read_job
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.rounds import close_round, create_step_context
+from fleetgrad.coordinator.state import State
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import FleetgradError
+from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.storage.archive import Archive
+
+logger = logging.getLogger(__name__)
+
+
+class StepError(FleetgradError):
+    """The learning algorithm raised an exception."""
+
+
+def create_job_learner(archive: Archive, server_private_key: bytes) -> Learner:
+    """Build the learner of the log's job. Its seed is secret, so agents cannot predict its samples."""
+    job = read_job(archive)
+    task = create_task(job.environment)
+    basis = create_basis(job.policy, task)
+    if basis.spec != archive.state.spec:
+        raise FleetgradError(f"this replica builds {basis.spec}, but the log has {archive.state.spec}")
+    seed = hashlib.blake2b(key=server_private_key, person=b"fleetgrad-seed", digest_size=7).digest()
+    return create_learner(job.learning, basis, task, int.from_bytes(seed, "little"))
+
+
+class _GuardedLearner:
+    """Turns the first exception into `StepError`, and consecutive ones into paused rounds.
+
+    After the first, another replica takes over. If the cause is in the submissions, every replica fails
+    and the leadership returns; the pause then reports the failure and in time discards those submissions.
+    """
+
+    def __init__(self, learner: Learner) -> None:
+        self._learner = learner
+        self._failed_version: int | None = None
+
+    def prepare_step(self, context: StepContext) -> None:
+        try:
+            self._learner.prepare_step(context)
+        except sqlite3.DatabaseError:
+            raise
+        except Exception:  # preparation is optional, and `compute_step` reports a lasting failure
+            logger.exception("cannot prepare the step from version=%d", context.parent_version)
+
+    def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
+        try:
+            return self._learner.compute_step(context, batch)
+        except sqlite3.DatabaseError:
+            raise
+        except Exception as error:
+            logger.exception("cannot compute the step from version=%d", context.parent_version)
+            if self._failed_version != context.parent_version:
+                self._failed_version = context.parent_version
+                raise StepError(type(error).__name__) from error
+            row_count, block_size = batch.gradients.shape
+            return StepResult(
+                accepted=np.ones(row_count, bool),
+                delta=np.zeros(block_size, np.int32),
+                pause_reason=f"step_failed: {type(error).__name__}; see the learner's log",
+            )
+
+
+class StepWorker:
+    def __init__(self, archive_path: Path, learner: Learner) -> None:
+        self._archive = Archive(archive_path, read_only=True)
+        self._learner = _GuardedLearner(learner)
+        self._executor = ThreadPoolExecutor(1, "step")
+        self._preparation: asyncio.Future[None] | None = None
+        self._prepared_version: int | None = None
+
+    def start_preparation(self, version: int) -> None:
+        """Start the work that needs no gradients, unless it is running or done for `version`."""
+        if self._preparation is not None:
+            if not self._preparation.done():
+                return
+            self._preparation.result()
+        if version != self._prepared_version:
+            self._prepared_version = version
+            self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
+
+    def _prepare_step(self) -> None:
+        self._archive.refresh()
+        self._learner.prepare_step(create_step_context(self._archive))
+
+    async def close_round(self, candidates: list[Candidate]) -> tuple[State, Round]:
+        """Return the archive's latest state, and the round that is valid directly after it."""
+        return await asyncio.wrap_future(self._executor.submit(self._close_round, candidates))
+
+    def _close_round(self, candidates: list[Candidate]) -> tuple[State, Round]:
+        self._archive.refresh()
+        return self._archive.state, close_round(self._archive, self._learner, candidates)

@@ -1,0 +1,38 @@
+"""When the open round closes, as one process sees it. All times are wall seconds on the monotonic clock."""
+
+from fleetgrad.coordinator.state import State
+
+
+class RoundClock:
+    def __init__(self, state: State, now: float, unix_time: float) -> None:
+        self._round_index = state.round_index
+        self.close_time = now + _estimate_remaining_seconds(state, unix_time)
+
+    def observe_state(self, state: State, now: float, unix_time: float) -> None:
+        """Follow the log. Call it as soon as `state` is committed."""
+        if state.round_index == self._round_index + 1:
+            self.close_time = now + state.next_close_seconds / state.config.time_scale
+        elif state.round_index > self._round_index:  # the entry was not observed when it was committed
+            self.close_time = now + _estimate_remaining_seconds(state, unix_time)
+        self._round_index = max(self._round_index, state.round_index)
+        self.close_time = min(self.close_time, now + get_round_wall_seconds(state))
+
+    def set_close_time(self, round_index: int, close_time: float) -> None:
+        """Adopt the exact time that this process chose, so that commit latency does not accumulate."""
+        self._round_index, self.close_time = round_index, close_time
+
+    def choose_next_close_time(self, state: State, now: float) -> float:
+        """Keep the absolute schedule. After a whole missed round, start a new one instead of catching up."""
+        round_seconds = get_round_wall_seconds(state)
+        scheduled_time = self.close_time + round_seconds
+        return scheduled_time if scheduled_time > now else now + round_seconds
+
+
+def get_round_wall_seconds(state: State) -> float:
+    return state.config.round_seconds / state.config.time_scale
+
+
+def _estimate_remaining_seconds(state: State, unix_time: float) -> float:
+    """Use the entry's timestamp. It is clamped, so a wrong clock moves one close by at most one round."""
+    duration_seconds = state.next_close_seconds / state.config.time_scale
+    return min(max(state.round_unix_time + duration_seconds - unix_time, 0.0), duration_seconds)
