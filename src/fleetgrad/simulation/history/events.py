@@ -1,0 +1,63 @@
+"""The client history format: JSON lines, a header object and then one array per event.
+
+Times are seconds on the recorder's clock. A request is recorded before it is sent and a reply after it has
+arrived, so the recorded interval contains the real one.
+"""
+
+from msgspec import Struct
+
+FORMAT_VERSION = 1
+
+
+class ClientHeader(Struct, tag="fleetgrad-client-history", tag_field="format"):
+    format_version: int
+    host: str
+    """Files with the same host share a clock."""
+
+
+class RecordedSubmission(Struct, array_like=True, gc=False):
+    sequence: int
+    digest: str
+    base_version: int
+
+
+class RecordedPart(Struct, array_like=True, gc=False):
+    version: int
+    policy_digest: str
+
+
+class Event(Struct, array_like=True, gc=False):
+    time: float
+    agent: str
+
+
+class RequestSent(Event, tag="request"):
+    counter: int
+    highest_version_seen: int
+    target_version: int | None
+    """The version that the request fetches: 0 for the head, None for no fetch."""
+    submission: RecordedSubmission | None
+    queries: tuple[tuple[int, str], ...]
+    """(sequence, digest) pairs."""
+
+
+class ReplyReceived(Event, tag="reply"):
+    counter: int
+    """Identifies the agent's most recent request with this counter in the same file."""
+    max_version_lag: int
+    outcomes: tuple[tuple[int, int, int], ...]
+    """(sequence, `OutcomeCode`, value) triples."""
+    part: RecordedPart | None
+
+
+class RefusalReceived(Event, tag="refusal"):
+    counter: int
+    reason: int
+
+
+class PolicyInstalled(Event, tag="policy"):
+    version: int
+    policy_digest: str
+
+
+ClientEvent = RequestSent | ReplyReceived | RefusalReceived | PolicyInstalled

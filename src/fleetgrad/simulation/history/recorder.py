@@ -1,0 +1,88 @@
+"""Writes the client history of the agents in one process."""
+
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.messages import Refusal, Reply, Request
+from fleetgrad.simulation.history.events import (
+    FORMAT_VERSION,
+    ClientEvent,
+    ClientHeader,
+    PolicyInstalled,
+    RecordedPart,
+    RecordedSubmission,
+    RefusalReceived,
+    ReplyReceived,
+    RequestSent,
+)
+
+
+class EventListener(AgentListener):
+    """Converts agent callbacks to events. It ignores the agent's `now`, which may be scaled or wrong."""
+
+    def __init__(self, add_event: Callable[[ClientEvent], object], clock: Callable[[], float]) -> None:
+        self._add_event = add_event
+        self._clock = clock
+
+    def record_request(self, name: str, request: Request, now: float) -> None:
+        submission = request.submission
+        self._add_event(
+            RequestSent(
+                self._clock(),
+                name,
+                request.counter,
+                request.highest_version_seen,
+                request.fetch.target_version if request.fetch else None,
+                RecordedSubmission(
+                    submission.sequence, submission.compute_digest().hex(), submission.base_version
+                )
+                if submission
+                else None,
+                tuple((query.sequence, query.digest.hex()) for query in request.queries),
+            )
+        )
+
+    def record_reply(self, name: str, request: Request, reply: Reply | Refusal, now: float) -> None:
+        if isinstance(reply, Refusal):
+            self._add_event(RefusalReceived(self._clock(), name, request.counter, int(reply.reason)))
+            return
+        outcomes = tuple((outcome.sequence, int(outcome.code), outcome.value) for outcome in reply.outcomes)
+        part = RecordedPart(reply.part.target_version, reply.part.policy_digest.hex()) if reply.part else None
+        self._add_event(
+            ReplyReceived(
+                self._clock(), name, request.counter, reply.schedule.max_version_lag, outcomes, part
+            )
+        )
+
+    def record_policy(self, name: str, policy: Policy, now: float) -> None:
+        self._add_event(
+            PolicyInstalled(self._clock(), name, policy.version, policy.coefficients.digest.hex())
+        )
+
+
+class HistoryRecorder(EventListener):
+    """Records to a new file at `path`. Any number of agents on one thread may share a recorder."""
+
+    def __init__(self, path: Path, clock: Callable[[], float] = time.time) -> None:
+        super().__init__(self._write_line, clock)
+        self._encoder = msgspec.json.Encoder()
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._file = path.open("xb")
+        except OSError as error:
+            raise InputError(f"cannot create the history file {path}: {error.strerror}") from error
+        self._write_line(ClientHeader(FORMAT_VERSION, socket.gethostname()))
+        self._file.flush()
+
+    def _write_line(self, record: ClientEvent | ClientHeader) -> None:
+        self._file.write(self._encoder.encode(record) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
