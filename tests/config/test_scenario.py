@@ -1,0 +1,36 @@
+from pathlib import Path
+
+import pytest
+
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.errors import InputError
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda path: path.name)
+def test_shipped_scenario_reads_the_same_with_bom_and_crlf(path, tmp_path):
+    windows_path = tmp_path / path.name
+    windows_path.write_text(path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert load_scenario(windows_path) == load_scenario(path)
+
+
+def test_overrides_take_toml_values_and_bare_strings():
+    scenario = load_scenario(None, ["fleet.attack=alie", "policy.hidden_sizes=[8, 4]", "hours=0.5"])
+    assert (scenario.fleet.attack, scenario.policy.hidden_sizes, scenario.hours) == ("alie", (8, 4), 0.5)
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_message"),
+    [
+        ("fleet.onlin_count=5", "onlin_count"),
+        ("fleet.online_count=many", r"fleet\.online_count"),
+        ("fleet.online_count=30000", "online_count=30000 exceeds enrolled_count=20000"),
+        ("coordinator.max_version_lag=500", "rotation_versions=120 is below max_version_lag=500"),
+        ("hours=nan", "hours"),
+        ("hours", "table.key=value"),
+    ],
+)
+def test_invalid_setting_is_named(override, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        load_scenario(None, [override])

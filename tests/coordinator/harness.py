@@ -1,0 +1,132 @@
+"""An in-memory coordinator and hand-driven clients."""
+
+import hashlib
+import os
+
+import numpy as np
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.entries import Device, Enrolment, Genesis
+from fleetgrad.coordinator.gateway import Gateway
+from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.coordinator.state import create_entry
+from fleetgrad.learning.interface import StepResult
+from fleetgrad.policy.quantizer import encode_gradient
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.protocol.codec import decode_reply, encode_request
+from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
+from fleetgrad.protocol.messages import EMPTY_COOKIE, Query, Request, Submission
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_schema import IN_MEMORY
+
+SERVER_PRIVATE_KEY = bytes(range(32))
+SPEC = PolicySpec(3, 1, "continuous", (200,), seed=0, block_count=4, lattice_step=0.01, gradient_bits=4)
+OUTLIER_VALUE = 1000.0
+
+
+class ThresholdLearner:
+    """Refuses large rows and moves the block by a seeded random amount."""
+
+    pause_reason = ""
+
+    def prepare_step(self, context):
+        pass
+
+    def compute_step(self, context, batch):
+        self.last_batch = batch
+        delta = np.random.default_rng(context.parent_version).integers(-500, 500, batch.gradients.shape[1])
+        accepted = np.abs(batch.gradients).max(axis=1) < OUTLIER_VALUE / 2
+        return StepResult(accepted, delta, b"state", self.pause_reason)
+
+
+class Coordinator:
+    def __init__(self, agent_count=5, path=IN_MEMORY, **settings):
+        defaults = {
+            "min_window_rounds": 1,
+            "max_window_rounds": 1,
+            "min_active_agents": 1,
+            "min_accepted_count": 1,
+            "max_version_lag": 3,
+            "rotation_versions": 10,
+        }
+        self.archive = Archive(path)
+        genesis = Genesis(b"{}", SPEC, CoordinatorConfig(**defaults | settings))
+        self.archive.append_entries([create_entry(None, genesis, 0.0)])
+        self.now = 0.0
+        self.learner = ThresholdLearner()
+        self.gateways = [Gateway(self.archive, SERVER_PRIVATE_KEY) for _ in range(2)]
+        self.clients = [Client(self, f"device-{index}") for index in range(agent_count)]
+        self.commit(Enrolment([client.device for client in self.clients]))
+
+    @property
+    def state(self):
+        return self.archive.state
+
+    def commit(self, body):
+        self.archive.append_entries([create_entry(self.state, body, self.now)])
+        for gateway in self.gateways:
+            gateway.advance(self.now)
+        return body
+
+    def list_candidates(self):
+        span, block_index = self.state.slot_span, self.state.active_block
+        return [candidate for g in self.gateways for candidate in g.list_candidates(span, block_index)]
+
+    def close_round(self, candidates=None):
+        self.now += self.state.config.round_seconds
+        candidates = self.list_candidates() if candidates is None else candidates
+        return self.commit(close_round(self.archive, self.learner, candidates))
+
+    def commit_versions(self, count):
+        for _ in range(count):
+            self.clients[-1].submit(self.clients[-1].create_submission())
+            assert self.close_round().step is not None
+
+    def exchange(self, datagram, gateway_index=0, host="host", has_connection=False):
+        """Return a list that receives the reply datagrams, now or when a waiting request is answered."""
+        replies, gateway = [], self.gateways[gateway_index]
+        gateway.receive(datagram, host, replies.extend, self.now, has_connection)
+        gateway.answer(gateway.take_unconfirmed(), self.now)
+        return replies
+
+
+class Client:
+    def __init__(self, coordinator, name, key_seed=""):
+        private_key = hashlib.sha256((name + key_seed).encode()).digest()
+        self.coordinator = coordinator
+        self.device = Device(name, derive_public_key(private_key))
+        self.keys = SessionKeys.derive_for_agent(private_key, derive_public_key(SERVER_PRIVATE_KEY))
+        self.counter = self.sequence = 0
+
+    @property
+    def agent_index(self):
+        return self.coordinator.archive.find_agent(compute_agent_id(self.device.name)).agent_index
+
+    def create_submission(self, value=1.0, base_version=None, sequence=None):
+        state = self.coordinator.state
+        self.sequence += 1
+        gradient = encode_gradient(SPEC, np.full(SPEC.block_size, value), np.random.default_rng(0))
+        blocks = {state.active_block, (state.active_block + 1) % SPEC.block_count}
+        base_version = state.version if base_version is None else base_version
+        return Submission(sequence or self.sequence, base_version, dict.fromkeys(blocks, gradient))
+
+    def encode(self, fingerprint=SPEC.fingerprint, cookie=EMPTY_COOKIE, **fields):
+        self.counter += 1
+        return encode_request(Request(fingerprint, self.counter, cookie, **fields))
+
+    def seal(self, plaintext):
+        return self.keys.seal_request(compute_agent_id(self.device.name), os.urandom(12), plaintext)
+
+    def open(self, datagrams):
+        return [decode_reply(self.keys.open_reply(datagram)) for datagram in datagrams]
+
+    def request(self, gateway_index=0, **fields):
+        datagram = self.seal(self.encode(**fields))
+        return self.open(self.coordinator.exchange(datagram, gateway_index, has_connection=True))
+
+    def submit(self, submission, gateway_index=0):
+        return self.request(gateway_index, submission=submission)[0].outcomes[0]
+
+    def query(self, submission, gateway_index=0):
+        queries = (Query(submission.sequence, submission.compute_digest()),)
+        return self.request(gateway_index, queries=queries)[0].outcomes[0]
