@@ -33,6 +33,7 @@ class Overhead(NamedTuple):
 
 
 UDP_IPV4_OVERHEAD = Overhead(per_datagram=28, per_exchange=0)
+HTTP_IPV4_OVERHEAD = Overhead(per_datagram=2, per_exchange=850)
 
 
 class Transmission(NamedTuple):

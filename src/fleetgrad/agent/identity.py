@@ -4,7 +4,7 @@ import json
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from fleetgrad.agent.store import write_private_file
+from fleetgrad.agent.store import Document, write_private_file
 from fleetgrad.errors import InputError
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.envelope import KEY_SIZE
@@ -28,14 +28,17 @@ class Identity:
     spec: PolicySpec
 
 
-def write_identity(path: Path, identity: Identity) -> None:
-    document = {
+def convert_to_document(identity: Identity) -> Document:
+    return {
         "format_version": IDENTITY_FORMAT_VERSION,
         **asdict(identity),
         "private_key": identity.private_key.hex(),
         "server_public_key": identity.server_public_key.hex(),
     }
-    write_private_file(path, json.dumps(document, indent=2).encode())
+
+
+def write_identity(path: Path, identity: Identity) -> None:
+    write_private_file(path, json.dumps(convert_to_document(identity), indent=2).encode())
 
 
 def read_identity(path: Path) -> Identity:
