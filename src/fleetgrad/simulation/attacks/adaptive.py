@@ -1,0 +1,97 @@
+"""Colluders that run the coordinator's own learner on candidate attacks and send the most harmful one."""
+
+import math
+from dataclasses import dataclass, field, replace
+from typing import get_args
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.learning.interface import GradientBatch
+from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
+from fleetgrad.simulation.attacks.observer import FleetObserver, Goal, RoundView
+from fleetgrad.simulation.attacks.steering import Shape, check_choice, shape_rows
+from fleetgrad.simulation.attacks.timing import get_oldest_base_version
+
+_MAGNITUDE_RANGE = (0.5, 30.0)
+
+
+@dataclass(frozen=True)
+class Plan:
+    """One point of the search space."""
+
+    shape: Shape = "pinned"
+    magnitude: float = 2.5
+    noise_weight: float = 0.0
+    """How much of the round's sampling error is added to the goal's direction, relative to its length."""
+    claims_oldest_version: bool = False
+
+
+def _mutate_plan(plan: Plan, rng: np.random.Generator) -> Plan:
+    """Return a neighbour of `plan`, or sometimes a plan drawn anew."""
+    shape = get_args(Shape)[rng.integers(len(get_args(Shape)))]
+    match rng.integers(6):
+        case 0:
+            return Plan(shape, math.exp(rng.uniform(*np.log(_MAGNITUDE_RANGE))))
+        case 1:
+            return replace(plan, shape=shape)
+        case 2:
+            return replace(plan, noise_weight=float(np.clip(plan.noise_weight + rng.normal(0, 0.5), -2, 2)))
+        case 3:
+            return replace(plan, claims_oldest_version=not plan.claims_oldest_version)
+    magnitude = plan.magnitude * math.exp(rng.normal(0, 0.3))
+    return replace(plan, magnitude=float(np.clip(magnitude, *_MAGNITUDE_RANGE)))
+
+
+def _normalize_direction(view: RoundView, direction: FloatArray) -> FloatArray:
+    return direction / max(float(direction @ view.compute_probe(direction)), 1e-30)
+
+
+def predict_delta(context: AttackContext, rows: FloatArray, base_versions: IntArray) -> IntArray:
+    """Return the step that the coordinator would commit if the colluders sent `rows`."""
+    honest = context.honest
+    batch = GradientBatch(
+        np.concatenate([rows, honest.gradients], dtype=np.float32),
+        np.concatenate([base_versions, honest.base_versions]),
+        np.concatenate([honest.agent_indexes.max() + 1 + np.arange(len(rows)), honest.agent_indexes]),
+        honest.adversary_bound,
+    )
+    result = context.get_learner().compute_step(context.step, batch)
+    return np.zeros_like(result.delta) if result.pause_reason else result.delta
+
+
+@dataclass
+class Adaptive(Attack):
+    """Each round, tries the previous best plan and mutations of it, `trial_count` in all.
+
+    A plan's score is the progress of the resulting step towards `goal`.
+    """
+
+    goal: Goal = "reverse"
+    trial_count: int = 5
+    _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
+    _plan: Plan = field(default_factory=Plan, init=False)
+
+    def __post_init__(self) -> None:
+        check_choice("goal", self.goal, Goal)
+
+    def _execute_plan(self, view: RoundView, plan: Plan) -> tuple[FloatArray, IntArray]:
+        context = view.context
+        direction = _normalize_direction(view, view.get_direction(self.goal))
+        direction += plan.noise_weight * _normalize_direction(view, view.get_direction("noise"))
+        rows = shape_rows(view, direction, plan.shape, plan.magnitude)
+        version = (
+            get_oldest_base_version(context) if plan.claims_oldest_version else context.step.parent_version
+        )
+        return rows, np.full(len(rows), version)
+
+    def craft_rows(self, context: AttackContext) -> CraftedRows:
+        view = self._observer.observe_round(context)
+        best_score, best = -math.inf, CraftedRows(context.own_gradients)
+        for trial_index in range(self.trial_count):
+            plan = _mutate_plan(self._plan, context.rng) if trial_index else self._plan
+            rows, base_versions = self._execute_plan(view, plan)
+            score = float(view.get_direction(self.goal) @ predict_delta(context, rows, base_versions))
+            if score > best_score:
+                best_score, best, self._plan = score, CraftedRows(rows, base_versions), plan
+        return best

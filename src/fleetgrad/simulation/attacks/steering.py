@@ -1,0 +1,65 @@
+"""Colluders that push in one harmful direction, with rows that resemble honest ones."""
+
+from dataclasses import dataclass, field
+from typing import Literal, get_args
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.errors import InputError
+from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
+from fleetgrad.simulation.attacks.observer import FleetObserver, Goal, RoundView
+
+Shape = Literal["pinned", "shifted", "mimicry", "identical", "graded", "split", "mirrored"]
+"""
+pinned:    real gradients, each set to exactly `magnitude` along the direction
+shifted:   real gradients, moved by `magnitude`, so that their covariance is the honest one
+mimicry:   shifted, and rescaled to their original norms
+identical: the honest mean, moved by `magnitude`
+graded:    pinned to values spread evenly from 0 to twice `magnitude`, so that they form no cluster
+split:     pinned; a quarter of them, too few to count as a group, at three times `magnitude`
+mirrored:  the honest rows that most resist the direction, negated, times `magnitude`
+"""
+
+
+def shape_rows(view: RoundView, direction: FloatArray, shape: Shape, magnitude: float) -> FloatArray:
+    """Return one row per colluder. `magnitude` is in honest standard deviations along `direction`."""
+    donors, honest = view.context.own_gradients, view.context.honest.gradients
+    probe = view.compute_probe(direction)
+    unit = direction / max(float(direction @ probe), 1e-30)
+    if shape == "mirrored":
+        return -magnitude * honest[np.resize(np.argsort(honest @ probe), len(donors))]
+    if shape == "identical":
+        return np.broadcast_to(view.honest_mean + magnitude * unit, donors.shape)
+    offsets = np.full(len(donors), magnitude, np.float32)
+    if shape == "graded":
+        offsets *= np.linspace(0, 2, len(donors))
+    if shape == "split":
+        offsets[: len(donors) // 4] *= 3
+    if shape not in ("shifted", "mimicry"):
+        offsets -= (donors - view.honest_mean) @ probe
+    rows: FloatArray = donors + offsets[:, None] * unit
+    if shape == "mimicry":
+        rows *= (np.linalg.norm(donors, axis=1) / np.maximum(np.linalg.norm(rows, axis=1), 1e-30))[:, None]
+    return rows
+
+
+def check_choice(name: str, value: str, choices: object) -> None:
+    if value not in get_args(choices):
+        raise InputError(f"fleet.attack_options.{name}={value!r} is not one of {get_args(choices)}")
+
+
+@dataclass
+class Steering(Attack):
+    goal: Goal = "reverse"
+    shape: Shape = "pinned"
+    magnitude: float = 3.0
+    _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
+
+    def __post_init__(self) -> None:
+        check_choice("goal", self.goal, Goal)
+        check_choice("shape", self.shape, Shape)
+
+    def craft_rows(self, context: AttackContext) -> CraftedRows:
+        view = self._observer.observe_round(context)
+        return CraftedRows(shape_rows(view, view.get_direction(self.goal), self.shape, self.magnitude))
