@@ -25,7 +25,7 @@ __all__ = [
     "KEY_PREFIX",
     "MAX_ENTRY_BYTES",
     "CommitLog",
-    "CorruptEntryError",
+    "CorruptLogError",
     "EtcdError",
     "LogBounds",
     "NoQuorumError",
@@ -45,8 +45,8 @@ class TrimmedError(FleetgradError):
     """The entry is no longer in etcd. A majority of archives hold it."""
 
 
-class CorruptEntryError(FleetgradError):
-    """The local etcd member returned an entry that fails its checksum."""
+class CorruptLogError(NoQuorumError):
+    """The local etcd member returned a corrupt value. The supervisor replaces such a member."""
 
 
 class LogBounds(NamedTuple):
@@ -64,9 +64,24 @@ def _encode_entry_key(index: int) -> bytes:
     return KEY_PREFIX + b"entries/" + _encode_index(index)
 
 
-def _compute_checksum(index: int, entry: bytes) -> bytes:
+def _add_checksum(key: bytes, content: bytes) -> bytes:
     """etcd checksums its write-ahead log, but not the database file that serves reads."""
-    return _CHECKSUM.pack(zlib.crc32(entry, zlib.crc32(_encode_index(index))))
+    return _CHECKSUM.pack(zlib.crc32(content, zlib.crc32(key))) + content
+
+
+def _verify_checksum(key: bytes, value: bytes) -> bytes:
+    content = value[_CHECKSUM.size :]
+    if value != _add_checksum(key, content):
+        raise CorruptLogError(f"the value of key={key.decode()} in the local etcd member fails its checksum")
+    return content
+
+
+def _encode_head(index: int) -> bytes:
+    return _add_checksum(_HEAD_KEY, _encode_index(index))
+
+
+def _decode_head(value: bytes | None) -> int:
+    return 0 if value is None else int(_verify_checksum(_HEAD_KEY, value))
 
 
 class CommitLog:
@@ -80,7 +95,7 @@ class CommitLog:
         """
         await self.etcd.run_transaction(
             build_comparison(_HEAD_KEY, None),
-            [build_put(_HEAD_KEY, _encode_index(head_index))],
+            [build_put(_HEAD_KEY, _encode_head(head_index))],
             [],
             timeout_seconds,
         )
@@ -99,19 +114,20 @@ class CommitLog:
         if len(entry) > MAX_ENTRY_BYTES:
             raise InputError(f"entry at index={index} has {len(entry)} bytes; the limit is {MAX_ENTRY_BYTES}")
         key = _encode_entry_key(index)
-        value = _compute_checksum(index, entry) + entry
+        value = _add_checksum(key, entry)
         response = await self.etcd.run_transaction(
-            build_comparison(_HEAD_KEY, _encode_index(index - 1)),
-            [build_put(key, value), build_put(_HEAD_KEY, _encode_index(index))],
+            build_comparison(_HEAD_KEY, _encode_head(index - 1)),
+            [build_put(key, value), build_put(_HEAD_KEY, _encode_head(index))],
             [build_get(_HEAD_KEY), build_get(key)],
             timeout_seconds,
         )
         if response.succeeded:
             return True
-        stored_value = response.get_value(1)
-        if stored_value is None and index <= int(response.get_value(0) or 0):
+        if (stored_value := response.get_value(1)) is not None:
+            return _verify_checksum(key, stored_value) == entry
+        if index <= _decode_head(response.get_value(0)):
             raise TrimmedError(f"the entry at index={index} is trimmed")
-        return stored_value == value
+        return False
 
     async def confirm_head(self, timeout_seconds: float = 1.0) -> int:
         """Return an index at least as high as that of every entry committed before this call.
@@ -131,30 +147,27 @@ class CommitLog:
         head_value = response.get_value(0)
         if head_value is None:
             raise NoQuorumError("the commit log is not initialized yet")
-        return int(head_value)
+        return _decode_head(head_value)
 
     async def read_entries(self, first_index: int, max_count: int) -> list[bytes]:
         """Return up to `max_count` committed entries from `first_index` on. The local member may lag.
 
         Raises:
-            TrimmedError, CorruptEntryError, EtcdError
+            TrimmedError, CorruptLogError, EtcdError
         """
         response = await self.etcd.read_local(
             build_get(_HEAD_KEY),
             build_get(_encode_entry_key(first_index), _encode_entry_key(first_index + max_count)),
         )
         pairs = response.get_pairs(1)
-        if first_index <= int(response.get_value(0) or 0) and (
+        if first_index <= _decode_head(response.get_value(0)) and (
             not pairs or pairs[0].key != _encode_entry_key(first_index)
         ):
             raise TrimmedError(f"the entry at first_index={first_index} is trimmed")
-        entries = []
-        for index, pair in enumerate(pairs, first_index):
-            checksum, entry = pair.value[: _CHECKSUM.size], pair.value[_CHECKSUM.size :]
-            if checksum != _compute_checksum(index, entry):
-                raise CorruptEntryError(f"the entry at index={index} in {self.etcd.url} fails its checksum")
-            entries.append(entry)
-        return entries
+        return [
+            _verify_checksum(_encode_entry_key(index), pair.value)
+            for index, pair in enumerate(pairs, first_index)
+        ]
 
     async def read_bounds(self) -> LogBounds:
         """Return the local member's bounds, which may lag. Both are 0 before `initialize`."""
@@ -162,7 +175,7 @@ class CommitLog:
             build_get(_HEAD_KEY),
             build_get(_encode_entry_key(0), _encode_entry_key(_END_INDEX), limit=1, keys_only=True),
         )
-        head_index = int(response.get_value(0) or 0)
+        head_index = _decode_head(response.get_value(0))
         pairs = response.get_pairs(1)
         return LogBounds(int(pairs[0].key.rpartition(b"/")[2]) - 1 if pairs else head_index, head_index)
 

@@ -16,6 +16,10 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     head_hash: bytes
     trim_index: int
     """The highest index that this replica knows to be trimmed from etcd."""
+    file_inode: int = 0
+    """Identifies the database file that the archiver has open."""
+    is_log_corrupt: bool = False
+    """Whether the last read from the local etcd member failed its checksum."""
 
 
 class ArchiverClient:

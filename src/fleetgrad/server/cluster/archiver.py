@@ -1,0 +1,146 @@
+"""The only writer of a replica's archive. It follows the commit log, and repairs gaps from peers."""
+
+import asyncio
+import contextlib
+import logging
+import sqlite3
+from collections.abc import Callable, Sequence
+from typing import NoReturn, TypeVar
+
+import aiohttp
+from aiohttp import web
+from msgspec.structs import replace
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.cluster.archive_checks import (
+    BATCH_ENTRY_COUNT,
+    DamagedArchiveError,
+    detect_damage,
+    read_verified_entries,
+)
+from fleetgrad.server.cluster.archiver_client import ENTRIES_PATH, STATUS_PATH, ArchiverClient, ArchiveStatus
+from fleetgrad.server.cluster.connections import create_document_response, create_local_etcd_client
+from fleetgrad.storage.archive import Archive, ChainError
+from fleetgrad.storage.commit_log import CommitLog, CorruptLogError, EtcdError, TrimmedError
+
+Result = TypeVar("Result")
+
+_POLL_SECONDS = 0.25
+_ERROR_RETRY_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class Archiver:
+    def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession, archive: Archive) -> None:
+        self.log = CommitLog(create_local_etcd_client(config, session))
+        self.peers = [ArchiverClient(session, peer.format_url(peer.archiver_port)) for peer in config.peers]
+        self.status = ArchiveStatus(
+            archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino
+        )
+        self._archive = archive
+        self._archive_lock = asyncio.Lock()
+        self._head_changed = asyncio.Event()
+        self._damage: DamagedArchiveError | None = None
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(STATUS_PATH, self._handle_status),
+            web.get(ENTRIES_PATH + "/{first_index:[1-9][0-9]{0,17}}", self._handle_entries),
+        ]
+
+    async def _handle_status(self, _: web.Request) -> web.Response:
+        return create_document_response(self.status)
+
+    async def _handle_entries(self, request: web.Request) -> web.Response:
+        first_index = int(request.match_info["first_index"])
+        try:
+            entries = await self._use_archive(lambda: read_verified_entries(self._archive, first_index))
+        except DamagedArchiveError as error:
+            self._damage = error
+            raise web.HTTPInternalServerError(text=str(error)) from error
+        return create_document_response(entries)
+
+    async def _use_archive(self, function: Callable[[], Result]) -> Result:
+        """Run `function` in a thread, so that a slow disk does not delay status requests."""
+        async with self._archive_lock:
+            with detect_damage():
+                return await asyncio.to_thread(function)
+
+    async def watch_log(self) -> NoReturn:
+        """Wake `follow_log` at each append. Polling alone would be correct, but slower."""
+        while True:
+            with contextlib.suppress(EtcdError):
+                async for _ in self.log.watch_head():
+                    self._head_changed.set()
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def follow_log(self) -> NoReturn:
+        """Apply committed entries forever. Raises `DamagedArchiveError`."""
+        while self._damage is None:
+            self._head_changed.clear()
+            try:
+                await self._catch_up()
+            except sqlite3.OperationalError as error:
+                logger.error("cannot write the archive at head_index=%d: %s", self.status.head_index, error)
+                await asyncio.sleep(_ERROR_RETRY_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._head_changed.wait(), _POLL_SECONDS)
+        raise self._damage
+
+    async def _catch_up(self) -> None:
+        try:
+            await self._copy_from_log()
+            self.status = replace(self.status, is_log_corrupt=False)
+        except (EtcdError, TrimmedError) as error:
+            self.status = replace(self.status, is_log_corrupt=isinstance(error, CorruptLogError))
+            await self._copy_from_peers()
+        except ChainError as error:
+            # The archive is at fault only if a peer has applied the entry. Otherwise the entry is, and
+            # discarding the archive would discard it on every replica.
+            logger.error("cannot apply the log after head_index=%d: %s", self.status.head_index, error)
+            await self._copy_from_peers()
+            await asyncio.sleep(_ERROR_RETRY_SECONDS)
+
+    async def _copy_from_log(self) -> None:
+        while entries := await self._read_new_entries():
+            await self._append_entries(entries)
+
+    async def _read_new_entries(self) -> list[bytes]:
+        """Also record the trim index, and initialize a new log, whenever there is nothing to apply."""
+        try:
+            entries = await self.log.read_entries(self.status.head_index + 1, BATCH_ENTRY_COUNT)
+        except TrimmedError:
+            self._record_trim_index((await self.log.read_bounds()).trim_index)
+            raise
+        if not entries:
+            bounds = await self.log.read_bounds()
+            self._record_trim_index(bounds.trim_index)
+            if bounds.head_index == 0 and self.status.head_index > 0:
+                await self.log.initialize(self.status.head_index)
+        return entries
+
+    def _record_trim_index(self, trim_index: int) -> None:
+        self.status = replace(self.status, trim_index=max(self.status.trim_index, trim_index))
+
+    async def _copy_from_peers(self) -> None:
+        """Archives hold only committed entries, so any peer is a safe source, with or without a quorum."""
+        statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
+        for peer, status in zip(self.peers, statuses, strict=True):
+            if status is None:
+                continue
+            self._record_trim_index(status.trim_index)
+            while self.status.head_index < status.head_index:
+                entries = await peer.fetch_entries(self.status.head_index + 1)
+                if not entries:
+                    break
+                try:
+                    await self._append_entries(entries)
+                except ChainError as error:
+                    raise DamagedArchiveError(f"the archive diverges from {peer.url}: {error}") from error
+
+    async def _append_entries(self, entries: Sequence[bytes]) -> None:
+        await self._use_archive(lambda: self._archive.append_entries(entries))
+        self.status = replace(
+            self.status, head_index=self._archive.head_index, head_hash=self._archive.head_hash
+        )

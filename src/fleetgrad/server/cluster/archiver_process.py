@@ -1,0 +1,79 @@
+"""`python -m fleetgrad.server.cluster.archiver_process --config FILE`, started by the supervisor."""
+
+import asyncio
+import logging
+import os
+import signal
+from pathlib import Path
+from typing import NoReturn
+
+import uvloop
+
+from fleetgrad.config.replica import ReplicaConfig, load_replica_config
+from fleetgrad.server.cluster.archive_checks import DamagedArchiveError, detect_damage, verify_archive
+from fleetgrad.server.cluster.archiver import Archiver
+from fleetgrad.server.cluster.archiver_client import DAMAGED_ARCHIVE_EXIT_CODE
+from fleetgrad.server.cluster.connections import create_session, serve_internal_routes
+from fleetgrad.server.cluster.files import sync_path
+from fleetgrad.server.cluster.maintenance import maintain_etcd
+from fleetgrad.server.runtime import configure_logging, create_argument_parser
+from fleetgrad.storage.archive import Archive
+
+_STARTUP_VERIFICATION_SECONDS = 2.0
+_VERIFICATION_INTERVAL_SECONDS = 86_400.0
+
+logger = logging.getLogger(__name__)
+
+
+async def _verify_periodically(path: Path, verified: asyncio.Event) -> NoReturn:
+    while True:
+        await asyncio.to_thread(verify_archive, path)
+        verified.set()
+        await asyncio.sleep(_VERIFICATION_INTERVAL_SECONDS)
+
+
+async def _run_archiver(config: ReplicaConfig) -> None:
+    config.archive_path.parent.mkdir(parents=True, exist_ok=True)
+    sync_path(config.data_path)
+    with detect_damage():
+        archive = Archive(config.archive_path)
+    async with create_session(config) as session:
+        archiver = Archiver(config, session, archive)
+        verified = asyncio.Event()
+        verification = asyncio.create_task(_verify_periodically(config.archive_path, verified))
+        # A large archive finishes its verification in the background, which bounds the restart time.
+        await asyncio.wait(
+            [verification, asyncio.create_task(verified.wait())],
+            timeout=_STARTUP_VERIFICATION_SECONDS,
+            return_when=asyncio.FIRST_COMPLETED,
+        )
+        if verification.done():
+            verification.result()
+        async with serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()):
+            await asyncio.gather(
+                verification, archiver.watch_log(), archiver.follow_log(), maintain_etcd(config, archiver)
+            )
+
+
+async def _run_until_failure(config: ReplicaConfig) -> NoReturn:
+    """Exit without joining the verification thread. Every write is a transaction, so any exit is safe."""
+    exit_code = 1
+    try:
+        await _run_archiver(config)
+    except DamagedArchiveError as error:
+        logger.error("%s", error)
+        exit_code = DAMAGED_ARCHIVE_EXIT_CODE
+    except Exception:
+        logger.exception("the archiver failed")
+    os._exit(exit_code)
+
+
+def main() -> None:
+    config = load_replica_config(create_argument_parser(__doc__).parse_args().config)
+    configure_logging(config.name, "archiver")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    uvloop.run(_run_until_failure(config))
+
+
+if __name__ == "__main__":
+    main()

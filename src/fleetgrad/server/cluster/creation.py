@@ -1,0 +1,187 @@
+"""Writing the directories of a new cluster, and moving a replica to another host."""
+
+import contextlib
+import shutil
+import sqlite3
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+from nacl.public import PrivateKey
+
+from fleetgrad.config.files import convert_table, read_toml
+from fleetgrad.config.replica import (
+    AdministratorConfig,
+    AgentEndpoint,
+    ClusterLayout,
+    Endpoints,
+    ReplicaAddress,
+    ReplicaConfig,
+    load_administrator_config,
+    load_endpoints,
+    load_replica_config,
+)
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.genesis import create_genesis_entry, read_job
+from fleetgrad.errors import InputError
+from fleetgrad.server.cluster import tls
+from fleetgrad.server.cluster.addresses import normalize_host, select_listen_host
+from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.cluster.certificates import (
+    Identity,
+    create_authority,
+    issue_administrator_identity,
+    issue_replica_identity,
+)
+from fleetgrad.server.cluster.files import sync_path, write_file_durably
+from fleetgrad.storage.archive import Archive
+
+
+def create_cluster(
+    directory: Path,
+    source: JobConfig | Path,
+    addresses: Sequence[ReplicaAddress],
+    server_private_key: bytes | None = None,
+) -> ClusterLayout:
+    """Write a cluster's credentials, configuration and initial archives. On an error, nothing is written.
+
+    Args:
+        directory: Must be absent or empty.
+        source: The job of a new log, or the path of an archive whose log the cluster continues.
+        server_private_key: The key that controllers already know. The default is a new one.
+    """
+    directory = directory.absolute()
+    try:
+        if directory.exists() and any(directory.iterdir()):
+            raise InputError(f"directory={directory} is not empty; a cluster is never overwritten")
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=directory.parent, prefix=f".{directory.name}-") as temporary:
+            staging = ClusterLayout(Path(temporary) / "cluster")
+            server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
+            _write_credentials(staging, addresses, bytes(server_key))
+            _write_configs(staging, addresses, bytes(server_key.public_key).hex())
+            _write_archives(staging, addresses, source)
+            staging.directory.rename(directory)
+        sync_path(directory.parent)
+    except (OSError, sqlite3.Error) as error:
+        raise InputError(f"cannot create a cluster in directory={directory}: {error}") from error
+    return ClusterLayout(directory)
+
+
+def check_existing_cluster(
+    layout: ClusterLayout, job: JobConfig | None, replica_count: int | None, gateway_worker_count: int | None
+) -> None:
+    """Refuse creation options that the existing cluster would silently ignore. None means not given."""
+    addresses = load_administrator_config(layout.administrator_config_path).replicas
+    for name, value, existing_value in (
+        ("replicas", replica_count, len(addresses)),
+        ("gateway_workers", gateway_worker_count, len(addresses[0].gateway_ports)),
+    ):
+        if value not in (None, existing_value):
+            raise InputError(f"{name}={value}, but the cluster in {layout.directory} has {existing_value}")
+    if job is not None and layout.job_path.read_bytes() != _encode_job(job):
+        raise InputError(
+            f"the cluster in {layout.directory} was created for another job ({layout.job_path}); "
+            "omit --scenario, or choose another --directory"
+        )
+
+
+def _encode_job(job: JobConfig) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(job, order="sorted"))
+
+
+def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
+    """Issue replica `name` a certificate for `host`, and write `host` into every configuration file."""
+    addresses = load_administrator_config(layout.administrator_config_path).replicas
+    if name not in (names := [address.name for address in addresses]):
+        raise InputError(f"name={name!r} is not one of replicas={names}")
+    host = normalize_host(host)
+    try:
+        authority = Identity.decode(
+            (layout.authority_path / "replica" / tls.CERTIFICATE_FILE).read_bytes(),
+            (layout.authority_path / "replica" / tls.PRIVATE_KEY_FILE).read_bytes(),
+        )
+    except (OSError, ValueError) as error:
+        raise InputError(
+            f"cannot read the certificate authority in {layout.authority_path}: {error}"
+        ) from error
+    server_public_key = load_endpoints(layout.endpoints_path).server_public_key
+    _write_identity(_get_credentials_path(layout, name), issue_replica_identity(authority, name, host))
+    addresses = tuple(msgspec.structs.replace(a, host=host) if a.name == name else a for a in addresses)
+    _write_configs(layout, addresses, server_public_key)
+
+
+def _get_credentials_path(layout: ClusterLayout, name: str) -> Path:
+    return layout.directory / name / "credentials"
+
+
+def _write_identity(directory: Path, identity: Identity) -> None:
+    write_file_durably(directory / tls.PRIVATE_KEY_FILE, identity.encode_private_key())
+    write_file_durably(directory / tls.CERTIFICATE_FILE, identity.encode_certificate())
+
+
+def _write_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_key: bytes) -> None:
+    replica_authority = create_authority("fleetgrad replicas")
+    administrator_authority = create_authority("fleetgrad administrators")
+    _write_identity(layout.authority_path / "replica", replica_authority)
+    _write_identity(layout.authority_path / "administrator", administrator_authority)
+    directory = _get_credentials_path(layout, "administrator")
+    _write_identity(directory, issue_administrator_identity(administrator_authority))
+    write_file_durably(directory / tls.REPLICA_AUTHORITY_FILE, replica_authority.encode_certificate())
+    for address in addresses:
+        directory = _get_credentials_path(layout, address.name)
+        _write_identity(directory, issue_replica_identity(replica_authority, address.name, address.host))
+        write_file_durably(directory / tls.REPLICA_AUTHORITY_FILE, replica_authority.encode_certificate())
+        write_file_durably(
+            directory / tls.ADMINISTRATOR_AUTHORITY_FILE, administrator_authority.encode_certificate()
+        )
+        write_file_durably(directory / tls.SERVER_KEY_FILE, server_key)
+
+
+def _write_configs(
+    layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_public_key: str
+) -> None:
+    """Settings that an operator changed in an existing `replica.toml` are kept."""
+    for address in addresses:
+        path = layout.get_replica_config_path(address.name)
+        table = {
+            "name": address.name,
+            "gateway_worker_count": len(address.gateway_ports),
+            **(read_toml(path) if path.exists() else {}),
+            "listen_host": select_listen_host(address.host),
+            "replicas": msgspec.to_builtins(addresses),
+        }
+        write_file_durably(path, msgspec.toml.encode(convert_table(table, ReplicaConfig, str(path))))
+    write_file_durably(
+        layout.administrator_config_path, msgspec.toml.encode(AdministratorConfig(tuple(addresses)))
+    )
+    endpoints = Endpoints(
+        server_public_key,
+        tuple(AgentEndpoint(a.name, a.host, a.agent_udp_port, a.agent_http_port) for a in addresses),
+    )
+    write_file_durably(layout.endpoints_path, msgspec.json.format(msgspec.json.encode(endpoints)), 0o644)
+
+
+def _write_archives(
+    layout: ClusterLayout, addresses: Sequence[ReplicaAddress], source: JobConfig | Path
+) -> None:
+    """Give every replica the same archive. etcd's log starts after its last entry."""
+    paths = [load_replica_config(layout.get_replica_config_path(a.name)).archive_path for a in addresses]
+    for path in paths:
+        path.parent.mkdir(mode=0o700, parents=True)
+    if isinstance(source, Path):
+        verify_archive(source)
+    with contextlib.closing(Archive(paths[0])) as archive:
+        if isinstance(source, Path):
+            with contextlib.closing(Archive(source, read_only=True)) as source_archive:
+                if source_archive.head_index == 0:
+                    raise InputError(f"archive={source} has no entries")
+                source_archive.connection.backup(archive.connection)
+        else:
+            archive.append_entries([create_genesis_entry(source, time.time())])
+        archive.refresh()
+        write_file_durably(layout.job_path, _encode_job(read_job(archive)))
+    for path in paths[1:]:
+        sync_path(shutil.copyfile(paths[0], path))

@@ -1,0 +1,221 @@
+"""The only code that starts etcd: it observes the disk and the peers, and acts on `recovery`'s decision."""
+
+import asyncio
+import logging
+import shutil
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import aiohttp
+from msgspec.structs import replace
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.cluster.archiver_client import ArchiverClient
+from fleetgrad.server.cluster.connections import create_local_etcd_client
+from fleetgrad.server.cluster.etcd_command import (
+    build_etcd_command,
+    build_etcd_environment,
+    find_missing_resource,
+)
+from fleetgrad.server.cluster.markers import Marker, MarkerStore
+from fleetgrad.server.cluster.membership import add_new_identity, adopt_identity, format_peer_url
+from fleetgrad.server.cluster.processes import ChildProcess
+from fleetgrad.server.cluster.recovery import (
+    Action,
+    decide_start,
+    find_archive_gap,
+    find_defect,
+    merge_progress,
+)
+from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport, ReplicaState, fetch_replica_reports
+from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
+from fleetgrad.storage.etcd_wal import WalReader
+
+_STEADY_POLL_SECONDS = 0.5
+_RECOVERY_POLL_SECONDS = 0.1
+_MARKER_INTERVAL_SECONDS = 1.0
+_CRASH_WINDOW_SECONDS = 300.0
+_MAX_CRASH_COUNT = 2
+
+logger = logging.getLogger(__name__)
+
+
+def _get_role(status: MemberStatus | None) -> EtcdRole:
+    if status is None or not status.leader:
+        return EtcdRole.DISCONNECTED
+    if status.is_learner:
+        return EtcdRole.NON_VOTER
+    return EtcdRole.LEADER if status.leader == status.header.member_id else EtcdRole.FOLLOWER
+
+
+class EtcdMember:
+    def __init__(
+        self, config: ReplicaConfig, session: aiohttp.ClientSession, binary: Path, process: ChildProcess
+    ) -> None:
+        self._config = config
+        self._session = session
+        self._binary = binary
+        self._process = process
+        self._etcd = create_local_etcd_client(config, session)
+        self._archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
+        self._markers = MarkerStore(config)
+        self._wal = WalReader(config.etcd_path)
+        self._marker_save_time = -float("inf")
+        self._crash_times: list[float] = []
+        self._catch_up_index = 0
+        self._is_identity_adopted = False
+        self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
+
+    async def run(self) -> None:
+        while True:
+            try:
+                state, detail = await self._run_step()
+            except (EtcdError, OSError) as error:
+                state, detail = self.report.state, str(error)
+            if (state, detail) != (self.report.state, self.report.detail):
+                logger.info("state=%s %s", state, detail)
+            self.report = replace(self.report, state=state, detail=detail)
+            await asyncio.sleep(
+                _STEADY_POLL_SECONDS if state is ReplicaState.READY else _RECOVERY_POLL_SECONDS
+            )
+
+    async def _run_step(self) -> tuple[ReplicaState, str]:
+        exit_code = self._process.reap()
+        if exit_code is not None and exit_code >= 0:
+            self._crash_times.append(time.monotonic())
+        if exit_code is not None:
+            self._mark_stopped()
+        peers, status, archive = await asyncio.gather(
+            fetch_replica_reports(self._session, self._config.peers),
+            self._fetch_status(),
+            self._archiver.fetch_status(),
+        )
+        self.report = replace(
+            self.report,
+            position=await asyncio.to_thread(self._wal.read_position),
+            archive=archive,
+            etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
+            etcd_database_bytes=status.db_size if status else 0,
+        )
+        await self._update_marker(peers)
+        if not self._process.is_running:
+            return ReplicaState.WAITING, await self._start_if_safe(peers)
+        if status is None or not status.leader:
+            return ReplicaState.NO_QUORUM, ""
+        detail = await self._complete_catch_up(status, peers)
+        return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
+
+    def _mark_stopped(self) -> None:
+        self._wal = WalReader(self._config.etcd_path)
+        self._is_identity_adopted = False
+        self.report = replace(self.report, etcd_role=EtcdRole.STOPPED, state=ReplicaState.WAITING)
+
+    async def _fetch_status(self) -> MemberStatus | None:
+        try:
+            return await self._etcd.get_status() if self._process.is_running else None
+        except EtcdError:
+            return None
+
+    async def _update_marker(self, peers: Sequence[ReplicaReport]) -> None:
+        """Record everyone's progress and any defect of the local disk, and stop a defective member."""
+        saved = self._markers.load_marker()
+        known = self.report.marker
+        is_disk_replaced = saved.disk_id != known.disk_id and self._marker_save_time > -float("inf")
+        marker = saved if is_disk_replaced else known
+        marker = replace(marker, progress=merge_progress([self.report, *peers]))
+        defect = self._find_runtime_defect(peers)
+        if not self._process.is_running:
+            defect = defect or find_defect(replace(self.report, marker=marker), peers)
+        marker = replace(marker, defect=marker.defect or defect)
+        self.report = replace(self.report, marker=marker)
+        if marker.defect and self._process.is_running:
+            await self._process.stop()
+            self._mark_stopped()
+        is_due = time.monotonic() - self._marker_save_time >= _MARKER_INTERVAL_SECONDS
+        if marker != saved and (is_due or is_disk_replaced or marker.defect != saved.defect):
+            await self._save_marker(marker)
+
+    def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
+        """Return evidence of corruption, but only while the others can replace this member.
+
+        A cause that all replicas share, such as a broken etcd release, must not discredit all disks.
+        """
+        self._crash_times = [t for t in self._crash_times if time.monotonic() - t < _CRASH_WINDOW_SECONDS]
+        if sum(peer.has_quorum for peer in peers) < self._config.majority_count:
+            return ""
+        if len(self._crash_times) >= _MAX_CRASH_COUNT and not self._process.is_running:
+            return "" if find_missing_resource(self._config) else "etcd exits repeatedly"
+        if self.report.has_quorum and self.report.archive and self.report.archive.is_log_corrupt:
+            return "etcd's database fails a checksum"
+        return ""
+
+    async def _save_marker(self, marker: Marker) -> None:
+        await asyncio.to_thread(self._markers.save_marker, marker)
+        self._marker_save_time = time.monotonic()
+        self.report = replace(self.report, marker=marker)
+
+    async def _start_if_safe(self, peers: Sequence[ReplicaReport]) -> str:
+        """Start etcd if that cannot lose a committed entry. Return the reason for the decision."""
+        if missing_resource := find_missing_resource(self._config):
+            self._crash_times.clear()
+            return missing_resource
+        action, reason = decide_start(self.report, peers, len(self._config.replicas))
+        if action is Action.WAIT or not self._process.may_start:
+            return reason
+        marker = replace(self.report.marker, defect="")
+        cluster_state: Literal["new", "existing"] = "existing"
+        peer_urls = {replica.name: format_peer_url(replica) for replica in self._config.replicas}
+        if action is Action.CREATE:
+            cluster_state = "new"
+            reports = [self.report, *peers]
+            known_ids = [disk_id for report in reports for disk_id in report.marker.founding_disk_ids]
+            disk_ids = known_ids if marker.disk_id in known_ids else [r.marker.disk_id for r in reports]
+            marker = replace(marker, founding_disk_ids=sorted(set(disk_ids)))
+        elif action is Action.REJOIN:
+            reachable_names = [peer.name for peer in peers]
+            peer_urls = await add_new_identity(self._connect_to_quorum(peers), self._config, reachable_names)
+            self._crash_times.clear()
+            marker = replace(marker, founding_disk_ids=[])
+        if action is not Action.RESUME:
+            self.report = replace(self.report, position=None)
+            await asyncio.to_thread(self._delete_member_directory)
+        await self._save_marker(marker)
+        self._catch_up_index = max(
+            (progress.commit_index for progress in marker.progress.values()), default=0
+        )
+        self._wal = WalReader(self._config.etcd_path)
+        command = build_etcd_command(self._binary, self._config, cluster_state, peer_urls)
+        self._process.start(command, build_etcd_environment())
+        return f"starting etcd with action={action.value}: {reason}"
+
+    def _delete_member_directory(self) -> None:
+        """The rename is atomic, so a crash cannot leave a partial directory that passes for a whole one."""
+        member_path = self._config.etcd_path / "member"
+        discarded_path = member_path.with_name("discarded")
+        shutil.rmtree(discarded_path, ignore_errors=True)
+        if member_path.exists():
+            shutil.rmtree(member_path.rename(discarded_path))
+
+    def _connect_to_quorum(self, peers: Sequence[ReplicaReport]) -> EtcdClient:
+        """Return a client for the leader if it is reachable, otherwise for another voter."""
+        voters = [report for report in (self.report, *peers) if report.has_quorum]
+        if not voters:
+            raise EtcdError("no reachable etcd member has a quorum")
+        name = max(voters, key=lambda report: report.etcd_role is EtcdRole.LEADER).name
+        if name == self._config.name:
+            return self._etcd
+        address = next(peer for peer in self._config.peers if peer.name == name)
+        return EtcdClient(self._session, address.format_url(address.etcd_client_port))
+
+    async def _complete_catch_up(self, status: MemberStatus, peers: Sequence[ReplicaReport]) -> str:
+        """Promote a non-voter that has caught up. Return what is still missing, or an empty string."""
+        if gap := find_archive_gap(self.report, peers):
+            return gap
+        if self.report.position is None or self.report.position.commit_index < self._catch_up_index:
+            return f"replicating the log up to commit_index={self._catch_up_index}"
+        while not self._is_identity_adopted:
+            etcd = self._connect_to_quorum(peers)
+            self._is_identity_adopted = await adopt_identity(etcd, self._config, status.header.member_id)
+        return "becoming a voter" if status.is_learner else ""

@@ -1,0 +1,55 @@
+"""Keeping etcd small: trimming archived entries, compacting history and defragmenting the database."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Sequence
+from typing import NoReturn
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.cluster.archiver import Archiver
+from fleetgrad.storage.etcd_client import EtcdError
+
+_INTERVAL_SECONDS = 2.0
+_MIN_RECLAIMABLE_BYTES = 32 << 20
+
+logger = logging.getLogger(__name__)
+
+
+def compute_trim_index(
+    archived_indexes: Sequence[int], majority_count: int, retained_entry_count: int
+) -> int:
+    """Return the last index that may leave etcd, given the head of each archive that answered."""
+    if len(archived_indexes) < majority_count:
+        return 0
+    return max(0, sorted(archived_indexes, reverse=True)[majority_count - 1] - retained_entry_count)
+
+
+async def _trim_log(config: ReplicaConfig, archiver: Archiver) -> None:
+    """Ask the archivers themselves: a stored record would still vouch for a disk that is lost."""
+    statuses = await asyncio.gather(*(peer.fetch_status() for peer in archiver.peers))
+    archived_indexes = [status.head_index for status in (archiver.status, *statuses) if status]
+    trim_index = compute_trim_index(archived_indexes, config.majority_count, config.retained_entry_count)
+    if trim_index > archiver.status.trim_index:
+        await archiver.log.trim_entries(trim_index)
+
+
+async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
+    """The etcd leader's replica trims and compacts for all. Each replica defragments its own file."""
+    etcd = archiver.log.etcd
+    compacted_revision = previous_revision = 0
+    while True:
+        # Jitter makes it unlikely that two members block on defragmentation together.
+        await asyncio.sleep(_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
+        try:
+            status = await etcd.get_status()
+            if status.db_size - status.db_size_in_use > max(_MIN_RECLAIMABLE_BYTES, status.db_size_in_use):
+                await etcd.defragment_database()
+            revision, previous_revision = previous_revision, status.header.revision
+            if status.leader == status.header.member_id:
+                await _trim_log(config, archiver)
+                if revision > compacted_revision:
+                    await etcd.compact_history(revision)
+                    compacted_revision = revision
+        except EtcdError as error:
+            logger.debug("etcd maintenance is postponed: %s", error)

@@ -1,0 +1,68 @@
+"""What a supervisor tells its peers and the admin server about its replica."""
+
+import asyncio
+import enum
+from collections.abc import Iterable
+
+import aiohttp
+import msgspec
+
+from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.server.cluster.archiver_client import ArchiveStatus
+from fleetgrad.server.cluster.connections import fetch_document
+from fleetgrad.server.cluster.markers import Marker
+from fleetgrad.storage.etcd_wal import LogPosition
+
+REPORT_PATH = "/v1/report"
+
+
+class ReplicaState(enum.StrEnum):
+    WAITING = "waiting"
+    """etcd is stopped. `detail` says what must happen first."""
+    CATCHING_UP = "catching_up"
+    """etcd runs as a non-voting member, or the archive is behind the trimmed log."""
+    NO_QUORUM = "no_quorum"
+    """etcd runs, but is not in contact with a majority."""
+    READY = "ready"
+
+
+class EtcdRole(enum.StrEnum):
+    STOPPED = "stopped"
+    DISCONNECTED = "disconnected"
+    NON_VOTER = "non_voter"
+    FOLLOWER = "follower"
+    LEADER = "leader"
+
+
+class ProcessReport(msgspec.Struct, frozen=True):
+    pid: int | None
+    start_count: int
+
+
+class ReplicaReport(msgspec.Struct, frozen=True):
+    name: str
+    marker: Marker
+    position: LogPosition | None = None
+    """None if the etcd directory has no write-ahead log."""
+    archive: ArchiveStatus | None = None
+    """None if the archiver does not answer."""
+    etcd_role: EtcdRole = EtcdRole.STOPPED
+    etcd_database_bytes: int = 0
+    state: ReplicaState = ReplicaState.WAITING
+    detail: str = ""
+    processes: dict[str, ProcessReport] = {}
+
+    @property
+    def has_quorum(self) -> bool:
+        return self.etcd_role in (EtcdRole.FOLLOWER, EtcdRole.LEADER)
+
+
+async def fetch_replica_reports(
+    session: aiohttp.ClientSession, replicas: Iterable[ReplicaAddress], timeout_seconds: float = 1.0
+) -> list[ReplicaReport]:
+    """Return the reports of the supervisors that answer in time. `session` needs a replica's certificate."""
+    urls = [replica.format_url(replica.supervisor_port) + REPORT_PATH for replica in replicas]
+    reports = await asyncio.gather(
+        *(fetch_document(session, url, ReplicaReport, timeout_seconds) for url in urls)
+    )
+    return [report for report in reports if report is not None]
