@@ -1,6 +1,6 @@
 """Options, progress display and output shared by the commands that run a scenario."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
@@ -31,7 +31,7 @@ OutputDirectoryOption = Annotated[
 
 
 def load_scenario_with_options(
-    path: Path, overrides: list[str] | None, options: dict[str, object]
+    path: Path, overrides: list[str] | None, options: Mapping[str, object]
 ) -> Scenario:
     """`options` maps scenario keys to the values of command-line options, or to None if not given."""
     given = [
@@ -72,7 +72,11 @@ def show_progress(scenario: Scenario) -> Iterator[ProgressCallback]:
         yield report_progress
 
 
-def print_run_result(result: RunResult, as_json: bool) -> None:
+def print_run_result(result: RunResult, output_directory: Path | None, as_json: bool) -> None:
+    if output_directory is not None:
+        from fleetgrad.simulation.outputs import save_outputs  # Matplotlib is slow to import
+
+        save_outputs(result, output_directory)
     document = msgspec.to_builtins(result.report)
     if not as_json:
         del document["curve"], document["mean_diagnostics"]

@@ -25,7 +25,7 @@ def run_simulation(
 ) -> None:
     """Run a scenario in seeded virtual time, with the same agent and coordinator code as a live cluster."""
     options = {"fleet.attack": attack, "learning.algorithm": algorithm, "seed": seed, "hours": hours}
-    scenario = runs.load_scenario_with_options(scenario_path, overrides, dict(options))
+    scenario = runs.load_scenario_with_options(scenario_path, overrides, options)
     with runs.show_progress(scenario) as report_progress:
         result = simulate_scenario(scenario, worker_count, report_progress)
-    runs.print_run_result(result, as_json)
+    runs.print_run_result(result, output_directory, as_json)

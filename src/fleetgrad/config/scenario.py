@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.fedpg_br import FedPgBrConfig
 from fleetgrad.config.files import Section, convert_table, read_toml
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.errors import InputError
@@ -64,6 +65,7 @@ class Scenario(JobConfig, frozen=True):
     hours: Annotated[float, Meta(gt=0, le=100_000)] = 6.0
     fleet: FleetConfig = field(default_factory=FleetConfig)
     evaluation: EvaluationConfig = field(default_factory=EvaluationConfig)
+    fedpg_br: FedPgBrConfig = field(default_factory=FedPgBrConfig)
 
     @property
     def job(self) -> JobConfig:
@@ -95,4 +97,15 @@ def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
     policy = scenario.policy
     if policy.initial_weights:
         policy = replace(policy, initial_weights=str(directory / Path(policy.initial_weights).expanduser()))
-    return replace(scenario, environment=scenario.environment.resolve_paths(directory), policy=policy)
+    online_count = scenario.fleet.online_count
+    fleet_defaults = {
+        "min_active_agents": online_count,
+        "min_accepted_count": min(CoordinatorConfig().min_accepted_count, (online_count + 1) // 2),
+    }
+    unset = {key: value for key, value in fleet_defaults.items() if key not in table.get("coordinator", {})}
+    return replace(
+        scenario,
+        environment=scenario.environment.resolve_paths(directory),
+        policy=policy,
+        coordinator=replace(scenario.coordinator, **unset),
+    )

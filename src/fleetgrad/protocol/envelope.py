@@ -48,6 +48,10 @@ def read_agent_id(datagram: bytes) -> int:
     return int.from_bytes(datagram[1:9], "little")
 
 
+def read_own_nonce(request_datagram: bytes) -> bytes:
+    return request_datagram[9:_REQUEST_HEADER_SIZE]
+
+
 def read_request_nonce(reply_datagram: bytes) -> bytes:
     """Return the unauthenticated nonce of the request that a reply answers."""
     return reply_datagram[1 : 1 + NONCE_SIZE]
@@ -91,7 +95,7 @@ class SessionKeys:
 
     def open_request(self, datagram: bytes) -> tuple[bytes, bytes]:
         """Return (request_nonce, plaintext)."""
-        nonce = datagram[9:_REQUEST_HEADER_SIZE]
+        nonce = read_own_nonce(datagram)
         return nonce, _open(datagram, _REQUEST_HEADER_SIZE, nonce + _REQUEST_NONCE_SUFFIX, self.request_key)
 
     def seal_reply(self, request_nonce: bytes, reply_nonce: bytes, plaintext: bytes) -> bytes:

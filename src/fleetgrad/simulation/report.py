@@ -38,6 +38,7 @@ class Report(msgspec.Struct, kw_only=True):
     fleet_hours: float
     parameter_count: int
     committed_versions: int
+    evaluation_episode_count: int
     final_return: float
     thermostat_return: float
     baseline_returns: dict[str, float]
@@ -125,6 +126,7 @@ class RunRecorder:
             fleet_hours=hours,
             parameter_count=self._spec.parameter_count,
             committed_versions=len(row_counts) or curve[-1].version - curve[0].version,
+            evaluation_episode_count=len(self._episode_indexes),
             final_return=curve[-1].mean_return,
             thermostat_return=self.thermostat_return,
             baseline_returns={

@@ -160,11 +160,8 @@ class Shard(AgentListener):
 
     def get_statistics(self, now: float) -> FleetStatistics:
         online_members = [m for m in self._members.values() if m.host and not m.is_adversary]
-        statistics = FleetStatistics(
-            online_seconds=sum(now - member.session_start for member in online_members)
-        )
-        statistics.add(self._statistics)
-        return statistics
+        open_seconds = sum(now - member.session_start for member in online_members)
+        return FleetStatistics.combine([self._statistics, FleetStatistics(online_seconds=open_seconds)])
 
     def record_request(self, name: str, request: Request, now: float) -> None:
         self._listener.record_request(name, request, now)

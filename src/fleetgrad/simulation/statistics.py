@@ -1,6 +1,7 @@
 """What the simulated controllers experienced, measured at their links and not by their own meters."""
 
 from collections import Counter, deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from fleetgrad.agent.meter import HOUR_SECONDS
@@ -35,9 +36,13 @@ class FleetStatistics:
     outcome_counts: Counter[tuple[str, str]] = field(default_factory=Counter)
     """By (group, outcome). The groups are "honest", "adversary", "slow_link" and each building type."""
 
-    def add(self, other: "FleetStatistics") -> None:
-        self.byte_count += other.byte_count
-        self.request_count += other.request_count
-        self.online_seconds += other.online_seconds
-        self.max_bytes_in_any_hour = max(self.max_bytes_in_any_hour, other.max_bytes_in_any_hour)
-        self.outcome_counts += other.outcome_counts
+    @classmethod
+    def combine(cls, parts: Iterable["FleetStatistics"]) -> "FleetStatistics":
+        total = cls()
+        for part in parts:
+            total.byte_count += part.byte_count
+            total.request_count += part.request_count
+            total.online_seconds += part.online_seconds
+            total.max_bytes_in_any_hour = max(total.max_bytes_in_any_hour, part.max_bytes_in_any_hour)
+            total.outcome_counts += part.outcome_counts
+        return total

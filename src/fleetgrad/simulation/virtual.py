@@ -181,9 +181,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                     recorder.record_policy(close_time, version, parameters)
                 report_progress(Progress(close_time, version, recorder.latest_return, body.pause_reason))
             pool.start_call("get_statistics", round_count * round_seconds)
-            statistics = FleetStatistics()
-            for shard_statistics in chain(*pool.wait_for_results()):
-                statistics.add(shard_statistics)
+            statistics = FleetStatistics.combine(chain(*pool.wait_for_results()))
         report = recorder.create_report(statistics, archive.iterate_rounds(0), time.monotonic() - start_time)
         archive.close()
     return RunResult(report, trainer.task, basis.spec, parameters)

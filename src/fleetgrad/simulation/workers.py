@@ -7,6 +7,7 @@ import signal
 import traceback
 from collections.abc import Callable, Sequence
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 from types import TracebackType
 from typing import Any, Self
 
@@ -34,6 +35,17 @@ def _serve_calls(connection: Connection) -> None:
         connection.send((FleetgradError(str(error)), None))
     except Exception:
         connection.send((RuntimeError(f"a worker failed:\n{traceback.format_exc()}"), None))
+
+
+def _receive_result(connection: Connection, process: BaseProcess) -> Any:
+    try:
+        error, result = connection.recv()
+    except (EOFError, ConnectionResetError) as reason:
+        process.join()
+        raise FleetgradError(f"worker pid={process.pid} ended with exit code {process.exitcode}") from reason
+    if error is not None:
+        raise error
+    return result
 
 
 class WorkerPool:
@@ -73,17 +85,11 @@ class WorkerPool:
             with contextlib.suppress(BrokenPipeError):
                 connection.send((method_name, arguments))
 
-    def wait_for_results(self) -> list[Any]:
-        results = []
+    def raise_if_failed(self) -> None:
+        """Raise the error of a worker that has ended, without waiting for the calls in progress."""
         for connection, process in zip(self._connections, self._processes, strict=True):
-            try:
-                error, result = connection.recv()
-            except (EOFError, ConnectionResetError) as reason:
-                process.join()
-                raise FleetgradError(
-                    f"worker pid={process.pid} ended with exit code {process.exitcode}"
-                ) from reason
-            if error is not None:
-                raise error
-            results.append(result)
-        return results
+            if not process.is_alive():
+                _receive_result(connection, process)
+
+    def wait_for_results(self) -> list[Any]:
+        return list(map(_receive_result, self._connections, self._processes))

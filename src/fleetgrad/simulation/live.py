@@ -1,0 +1,150 @@
+"""A scenario's fleet against a live cluster."""
+
+import contextlib
+import math
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from fleetgrad.agent.channel import HTTP_IPV4_OVERHEAD, UDP_IPV4_OVERHEAD
+from fleetgrad.agent.identity import ReplicaAddress
+from fleetgrad.config.replica import load_endpoints
+from fleetgrad.config.scenario import Scenario
+from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import KEY_SIZE
+from fleetgrad.server.admin_client import AdminClient, UnavailableError
+from fleetgrad.simulation.gradients import Trainer
+from fleetgrad.simulation.live_worker import LiveWorker
+from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
+from fleetgrad.simulation.report import RunRecorder
+from fleetgrad.simulation.shard import Provisioning
+from fleetgrad.simulation.statistics import FleetStatistics
+from fleetgrad.simulation.workers import WorkerPool, count_usable_cores
+
+_GRADIENT_SECONDS_PER_CORE = 0.01
+"""The CPU time of one gradient of the default policy, with its messages and a margin."""
+_COMPUTE_SECONDS = 0.4
+_POLL_INTERVAL_SECONDS = 0.5
+_MIN_EVALUATION_INTERVAL_SECONDS = 5.0
+
+
+def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
+    """Combine the scenario's fleet and environment with the cluster's learning and coordinator settings."""
+    job, spec = client.get_job()
+    trainer = Trainer(replace(scenario, learning=job.learning, coordinator=job.coordinator))
+    advice = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
+    if trainer.basis.spec != spec:
+        raise InputError(
+            f"the scenario's policy is {trainer.basis.spec}, but the cluster's is {spec}; {advice}"
+        )
+    config = job.coordinator
+    if scenario.fleet.online_count <= 2 * config.max_adversary_fraction * config.min_active_agents:
+        raise InputError(
+            f"fleet.online_count={scenario.fleet.online_count} can never outnumber the adversaries that the "
+            f"cluster assumes with min_active_agents={config.min_active_agents}; {advice}"
+        )
+    return trainer
+
+
+def _create_provisioning(scenario: Scenario, cluster_directory: Path) -> Provisioning:
+    endpoints = load_endpoints(cluster_directory)
+    return Provisioning(
+        secret=os.urandom(KEY_SIZE),  # the keys of a run are of no use to anyone afterwards
+        server_public_key=bytes.fromhex(endpoints.server_public_key),
+        replicas=tuple(ReplicaAddress(r.host, r.udp_port, r.http_port) for r in endpoints.replicas),
+        overhead=UDP_IPV4_OVERHEAD if scenario.fleet.transport == "udp" else HTTP_IPV4_OVERHEAD,
+        compute_seconds=_COMPUTE_SECONDS * scenario.coordinator.time_scale,
+    )
+
+
+def _choose_worker_count(scenario: Scenario, machine_count: int) -> int:
+    config = scenario.coordinator
+    window_seconds = config.min_window_rounds * config.round_seconds / config.time_scale
+    core_count = scenario.fleet.online_count / machine_count / window_seconds * _GRADIENT_SECONDS_PER_CORE
+    return min(math.ceil(2 * core_count), count_usable_cores())
+
+
+def _iterate_rounds(client: AdminClient, first_index: int) -> Iterator[Round]:
+    for page in client.iterate_entry_pages(first_index):
+        yield from (entry.body for entry in map(decode_entry, page) if isinstance(entry.body, Round))
+
+
+def _watch_training(
+    client: AdminClient,
+    trainer: Trainer,
+    recorder: RunRecorder,
+    start_time: float,
+    report_progress: ProgressCallback,
+) -> None:
+    """Report progress and evaluate the served policy until the scenario ends. An outage only leaves a gap."""
+    config, end_seconds = trainer.scenario.coordinator, trainer.scenario.hours * 3600
+    interval_seconds = max(
+        trainer.scenario.evaluation.interval_rounds * config.round_seconds,
+        _MIN_EVALUATION_INTERVAL_SECONDS * config.time_scale,
+    )
+    next_evaluation_seconds = interval_seconds
+    while (fleet_seconds := (time.monotonic() - start_time) * config.time_scale) < end_seconds:
+        with contextlib.suppress(UnavailableError):
+            status = client.get_status(requires_quorum=False)
+            report_progress(
+                Progress(fleet_seconds, status.version, recorder.latest_return, status.pause_reason)
+            )
+            if fleet_seconds >= next_evaluation_seconds:
+                version, coefficients = client.get_coefficients()
+                recorder.record_policy(fleet_seconds, version, trainer.basis.reconstruct(coefficients))
+                next_hour_seconds = 3600 * (fleet_seconds // 3600 + 1)
+                next_evaluation_seconds = min(fleet_seconds + interval_seconds, next_hour_seconds)
+        time.sleep(_POLL_INTERVAL_SECONDS)
+
+
+def run_live_fleet(
+    scenario: Scenario,
+    cluster_directory: Path,
+    *,
+    worker_count: int | None = None,
+    machine_index: int = 0,
+    machine_count: int = 1,
+    history_directory: Path | None = None,
+    report_progress: ProgressCallback = lambda _: None,
+) -> RunResult:
+    """Enrol and run the members whose index is `machine_index` modulo `machine_count`."""
+    wall_start_time = time.monotonic()
+    client = AdminClient(cluster_directory)
+    trainer = _adopt_cluster_job(scenario, client)
+    scenario, basis = trainer.scenario, trainer.basis
+    provisioning = _create_provisioning(scenario, cluster_directory)
+    member_indexes = range(machine_index, scenario.fleet.enrolled_count, machine_count)
+    worker_count = worker_count or _choose_worker_count(scenario, machine_count)
+    argument_lists = [
+        (scenario, provisioning, member_indexes[index::worker_count], history_directory)
+        for index in range(worker_count)
+    ]
+    with WorkerPool(LiveWorker, argument_lists) as pool:
+        labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
+        client.enrol_devices(provisioning.create_devices(member_indexes, labels))
+        recorder = RunRecorder(scenario, trainer.task, basis.spec)
+        pool.start_call("get_pid")
+        pool.wait_for_results()
+        first_index = client.get_head_index() + 1
+        version, coefficients = client.get_coefficients()
+        recorder.record_policy(0.0, version, basis.reconstruct(coefficients))
+        start_time = time.monotonic()
+        pool.start_call("run", start_time)
+
+        def check_workers(progress: Progress) -> None:
+            pool.raise_if_failed()
+            report_progress(progress)
+
+        _watch_training(client, trainer, recorder, start_time, check_workers)
+        statistics = FleetStatistics.combine(pool.wait_for_results())
+    version, coefficients = client.get_coefficients()
+    parameters = basis.reconstruct(coefficients)
+    recorder.record_policy(scenario.hours * 3600, version, parameters)
+    rounds = _iterate_rounds(client, first_index)
+    report = recorder.create_report(statistics, rounds, time.monotonic() - wall_start_time)
+    return RunResult(report, trainer.task, basis.spec, parameters)
