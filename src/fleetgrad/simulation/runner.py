@@ -1,6 +1,8 @@
 """Running a scenario in virtual time with the algorithm that it names."""
 
+from fleetgrad.config.fedpg_br import FEDPG_BR
 from fleetgrad.config.scenario import Scenario
+from fleetgrad.simulation.fedpg_br import run_fedpg_br
 from fleetgrad.simulation.progress import ProgressCallback, RunResult
 from fleetgrad.simulation.virtual import run_virtual_fleet
 from fleetgrad.simulation.workers import count_usable_cores
@@ -10,4 +12,5 @@ def simulate_scenario(
     scenario: Scenario, worker_count: int | None = None, report_progress: ProgressCallback = lambda _: None
 ) -> RunResult:
     """The result depends on the scenario and its seed, not on `worker_count` (default: every core)."""
-    return run_virtual_fleet(scenario, worker_count or count_usable_cores(), report_progress)
+    run_algorithm = run_fedpg_br if scenario.learning.algorithm == FEDPG_BR else run_virtual_fleet
+    return run_algorithm(scenario, worker_count or count_usable_cores(), report_progress)

@@ -1,0 +1,48 @@
+"""The `[fedpg_br]` table: the published baseline, selected by `learning.algorithm = "fedpg-br"`.
+
+The defaults are tuned for scenarios/murrow.toml (journal/fedpg-br-baseline.md).
+"""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from fleetgrad.config.files import Section
+
+FEDPG_BR = "fedpg-br"
+
+
+class FedPgBrConfig(Section, frozen=True):
+    invited_count: Annotated[int, Meta(ge=1, le=20_000)] = 820
+    """Online agents, drawn uniformly, that receive each iteration's policy."""
+    iteration_rounds: Annotated[int, Meta(ge=1)] = 1
+    """Rounds for which the server waits for gradients before it steps."""
+    max_iteration_lag: Annotated[int, Meta(ge=0, le=1000)] = 0
+    """A gradient that is at most this many iterations late is used, uncorrected. 0 is synchronous."""
+
+    sigma: Annotated[float, Meta(gt=0)] = 100.0
+    """The assumed bound on the distance of a gradient estimate from the true gradient."""
+    failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.6
+    """The paper's delta."""
+    max_adversary_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.4
+    """The paper's alpha. Rule 2 applies if rule 1 refuses a larger share."""
+
+    optimizer: Literal["adam", "ascent"] = "adam"
+    """The reference code's Adam, or the paper's plain ascent."""
+    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 1e-3
+    fan_in_exponent: Annotated[float, Meta(ge=0, le=2)] = 0.0
+    """Each layer's learning rate is divided by its input count to this power."""
+    decay_hours: Annotated[float, Meta(gt=0)] = float("inf")
+    """The learning rate is divided by 1 + fleet hours / decay_hours."""
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    """Adam's beta 1."""
+    second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.999
+    """Adam's beta 2."""
+    mean_step_count: Annotated[float, Meta(ge=1, le=10_000)] = 5.0
+    """The mean of the geometric number of inner steps: 1 + B / b in the reference code."""
+    server_episode_count: Annotated[int, Meta(ge=2, le=100_000)] = 128
+    """The paper's b: episodes on the server's simulator per inner step."""
+    importance_weights: Literal["action", "trajectory"] = "action"
+    """The reference code's ratio per action, or the paper's product over the trajectory."""
+    max_ratio_deviation: Annotated[float, Meta(gt=0)] = float("inf")
+    """The inner loop ends when the mean action ratio is further than this from 1. The reference has 0.005."""
