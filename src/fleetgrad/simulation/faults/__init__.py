@@ -1,0 +1,1 @@
+"""Fault injection: into real processes, and into a deterministic model in `model`."""
