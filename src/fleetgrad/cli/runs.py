@@ -43,9 +43,9 @@ def load_scenario_with_options(
 
 
 @contextmanager
-def show_progress(scenario: Scenario) -> Iterator[ProgressCallback]:
+def show_progress(scenario: Scenario, console: Console | None = None) -> Iterator[ProgressCallback]:
     """Show a bar on a terminal, and otherwise a line at each tenth of the run. Both go to standard error."""
-    console = Console(stderr=True)
+    console = console or Console(stderr=True)
     columns = (
         progress.BarColumn(24),
         progress.TimeRemainingColumn(),
