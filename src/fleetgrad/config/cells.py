@@ -3,7 +3,7 @@
 import math
 import re
 import unicodedata
-from datetime import UTC, datetime, timedelta, tzinfo
+from datetime import UTC, datetime, time, timedelta, tzinfo
 
 from dateutil import parser as date_parser
 from dateutil import tz
@@ -22,15 +22,16 @@ def _compile_number_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[st
 
 
 _NUMBER_PATTERNS = {".": _compile_number_pattern(".", ","), ",": _compile_number_pattern(",", ".")}
+_CURRENCY_PATTERN = re.compile("[$£¥€₹₩]")  # not ¢, which changes the unit
 _INTEGER_PATTERN = re.compile(r"([+-]?\d{1,30})(?:[.,]0{1,2})?|[1-9]\d{0,2}(?:[,. '\u2019]\d{3}){1,9}")
 _NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
+TIME_OF_DAY_PATTERN = re.compile(r"\d{1,2}(?::\d\d){1,2}\s*(?:[AP]M)?|\d{1,2}\s*[AP]M", re.IGNORECASE)
 _END_OF_DAY_PATTERN = re.compile(r"(?<=[ T])24(?=:00(?::00)?(?![\d:]))")
 
 
 def _normalize_number(text: str) -> str:
     """Remove currency signs, and turn typographic and accounting negatives into a leading minus."""
-    characters = unicodedata.normalize("NFKC", text).replace("\u2212", "-")
-    text = "".join(character for character in characters if unicodedata.category(character) != "Sc").strip()
+    text = _CURRENCY_PATTERN.sub("", unicodedata.normalize("NFKC", text)).replace("\u2212", "-").strip()
     return re.sub(r"^\(\s*(.*?)\s*\)$|^(.*\d)-$|^-\s+(.*)$", r"-\1\2\3", text)
 
 
@@ -143,3 +144,10 @@ def parse_timestamps(texts: list[str], time_zone: tzinfo) -> list[datetime]:
         if len(indexes) != 2:
             raise CellError(indexes[0], f"this time occurs twice in time_zone={time_zone}; add a UTC offset")
     return values
+
+
+def parse_times_of_day(texts: list[str]) -> list[time]:
+    for index, text in enumerate(texts):
+        if not TIME_OF_DAY_PATTERN.fullmatch(text):
+            raise CellError(index, "expected a time of day such as 16:00")
+    return [value.time() for value in parse_timestamps([f"2000-01-01 {text}" for text in texts], UTC)]

@@ -9,7 +9,7 @@ import io
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from datetime import datetime, tzinfo
+from datetime import datetime, time, tzinfo
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -49,6 +49,9 @@ class Table:
 
     def parse_numbers(self, column: str) -> list[float]:
         return self._parse_column(column, lambda texts: cells.parse_numbers(texts, self.delimiter == ","))
+
+    def parse_times_of_day(self, column: str) -> list[time]:
+        return self._parse_column(column, cells.parse_times_of_day)
 
     def parse_timestamps(self, column: str, time_zone: tzinfo) -> list[datetime]:
         """Return UTC times. A value without an offset is a local time in `time_zone`."""
@@ -93,7 +96,9 @@ def _find_header(
     required = set(required_columns)
     for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE), 1):
         for delimiter in sorted(_DELIMITERS, key=line.count, reverse=True):
-            row = next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter), [])
+            row = next(
+                csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), []
+            )
             names = [_normalize_name(cell) for cell in row]
             if required.issubset(names):
                 return line_number, delimiter, names

@@ -25,7 +25,10 @@ class EventProfile:
 
 
 class DayRecord:
-    """What one controller did on the days of `problem`. Hourly arrays have shape (24, rows)."""
+    """What one controller did on the days of `problem`. Hourly arrays have shape (24, rows).
+
+    Cost and energy include removing the heat that the building gained between the two midnights.
+    """
 
     def __init__(self, problem: ControlProblem, transitions: list[Transition]) -> None:
         states, cooling, violations, _ = (np.array(values) for values in zip(*transitions, strict=True))
@@ -34,6 +37,7 @@ class DayRecord:
         self.discomfort = (violations * problem.occupied_hours).sum(axis=0)
         stored_heat = (problem.model.capacitances * (states[-1] - problem.initial_state)).sum(axis=0)
         self.cost = (self.power * problem.days.prices).sum(axis=0) + problem.stored_heat_price * stored_heat
+        self.energy = self.power.sum(axis=0) + stored_heat / problem.stored_heat_efficiency
 
 
 def _compare_power(records: dict[str, DayRecord], is_selected: BoolArray) -> Comparison:
@@ -53,9 +57,7 @@ def compare_records(problem: ControlProblem, records: dict[str, DayRecord]) -> d
     discomfort = {name: record.discomfort for name, record in records.items()}
     metrics = {
         "cost": compare_controllers({name: record.cost for name, record in records.items()}),
-        "energy_kwh": compare_controllers(
-            {name: record.power.sum(axis=0) for name, record in records.items()}
-        ),
+        "energy_kwh": compare_controllers({name: record.energy for name, record in records.items()}),
         "peak_kw": compare_controllers({name: record.power.max(axis=0) for name, record in records.items()}),
         "discomfort_kelvin_hours": compare_controllers(discomfort),
         "discomfort_p95_kelvin_hours": compare_controllers(discomfort, percentile=95),

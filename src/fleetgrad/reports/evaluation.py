@@ -94,7 +94,7 @@ def _format_comparisons(heading: str, comparisons: dict[str, Comparison]) -> lis
             {
                 heading: name,
                 **{controller: f"{value.value:.2f}" for controller, value in comparison.estimates.items()},
-                "policy - thermostat (95% CI)": f"{change.value:+.2f} ({interval})",
+                "change (95% CI)": f"{change.value:+.2f} ({interval})",
             }
         )
     return rows
@@ -102,7 +102,7 @@ def _format_comparisons(heading: str, comparisons: dict[str, Comparison]) -> lis
 
 def format_report(report: PolicyReport) -> dict[str, list[dict[str, str]]]:
     """Return the report as tables of text, by title."""
-    tables = {"Means per episode": _format_comparisons("metric", report.metrics)}
+    tables = {"Per episode; change is policy minus thermostat": _format_comparisons("metric", report.metrics)}
     if len(report.returns_by_group) > 1:
         tables["Return by group"] = _format_comparisons("group", report.returns_by_group)
     return tables

@@ -6,6 +6,8 @@ from pathlib import Path
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
+from matplotlib.patches import Patch
+from matplotlib.ticker import MultipleLocator
 
 from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH
 from fleetgrad.errors import InputError
@@ -27,6 +29,10 @@ _METRIC_TITLES = {
 }
 
 
+def _get_color(controller: str) -> str:
+    return _COLORS.get(controller, "#CC79A7")
+
+
 def _format_label(name: str) -> str:
     return name.replace("_", " ").replace("$", r"\$")  # Matplotlib reads $...$ as a formula
 
@@ -44,7 +50,7 @@ def _draw_metric(title: str, comparison: Comparison, axes: Axes) -> None:
         [_format_label(name).replace(" ", "\n") for name in names],
         [estimate.value for estimate in estimates],
         yerr=_compute_error_bars(estimates),
-        color=[_COLORS.get(name, "#CC79A7") for name in names],
+        color=[_get_color(name) for name in names],
     )
     axes.bar_label(bars, fmt="%.2f", padding=2)
     axes.margins(y=0.12)
@@ -61,7 +67,7 @@ def _draw_groups(groups: dict[str, Comparison], axes: Axes) -> None:
             xerr=_compute_error_bars(estimates),
             fmt="o",
             markersize=4,
-            color=_COLORS.get(name),
+            color=_get_color(name),
         )
     axes.axvline(0, color=_COLORS["thermostat"])
     labels = [f"{_format_label(label)} ({group.episode_count})" for label, group in groups.items()]
@@ -70,20 +76,25 @@ def _draw_groups(groups: dict[str, Comparison], axes: Axes) -> None:
     axes.set_title("Return minus the thermostat's")
 
 
+def _label_event_axes(axes: Axes, title: str) -> None:
+    axes.axvline(0, color="black", linewidth=0.8)
+    axes.xaxis.set_major_locator(MultipleLocator(3))
+    axes.set(title=title, xlabel="Hours since the event's start")
+
+
 def _draw_power_profile(report: PolicyReport, axes: Axes) -> None:
     for name, profile in report.event_profiles.items():
         edges = [*profile.hours, profile.hours[-1] + 1]
         axes.stairs(profile.power_kw, edges, baseline=None, color=_COLORS[name], linewidth=1.6)
-    axes.axvline(0, color="black", linewidth=0.8)
-    axes.set(title="Power on event days (kW)", xlabel="Hours since the event's start", ylim=(0, None))
+    axes.set_ylim(bottom=0)
+    _label_event_axes(axes, "Power on event days (kW)")
 
 
 def _draw_temperature_profile(report: PolicyReport, axes: Axes) -> None:
     axes.axhspan(-COMFORT_HALF_WIDTH, COMFORT_HALF_WIDTH, color="0.93", label="comfort band")
     for name, profile in report.event_profiles.items():
         axes.plot([hour + 1 for hour in profile.hours], profile.indoor_temperature, color=_COLORS[name])
-    axes.axvline(0, color="black", linewidth=0.8)
-    axes.set(title="Indoor minus preferred temperature (K)", xlabel="Hours since the event's start")
+    _label_event_axes(axes, "Indoor minus preferred temperature (K)")
     axes.legend(frameon=False, loc="lower right")
 
 
@@ -92,7 +103,7 @@ def _draw_learning_curve(
 ) -> None:
     for name, estimate in report.metrics["return"].estimates.items():
         if name != "policy":
-            axes.axhline(estimate.value, color=_COLORS.get(name, "#CC79A7"), linestyle="--")
+            axes.axhline(estimate.value, color=_get_color(name), linestyle="--")
     axes.plot(*zip(*returns_by_hour, strict=True), color=_COLORS["policy"])
     axes.set(title="Return during training", xlabel="Fleet hours")
 
@@ -123,6 +134,9 @@ def plot_report(
         axes = figure.add_subplot(row_count, column_count, index)
         axes.spines[["top", "right"]].set_visible(False)
         draw_panel(axes)
+    names = report.metrics["return"].estimates
+    handles = [Patch(color=_get_color(name), label=_format_label(name)) for name in names]
+    figure.legend(handles=handles, loc="outside lower center", ncols=len(handles), frameon=False)
     figure.suptitle(f"{report.metrics['return'].episode_count:,} held-out episodes, 95% confidence intervals")
     try:
         figure.savefig(path, dpi=110)

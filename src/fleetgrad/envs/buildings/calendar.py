@@ -8,6 +8,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.config.cells import TIME_OF_DAY_PATTERN
 from fleetgrad.config.environment import MIN_CALENDAR_DAYS, CalendarConfig
 from fleetgrad.config.tables import Table, read_table
 from fleetgrad.envs.buildings.days import CALENDAR_STREAM, HOUR_COUNT, HOURS, Events, Weather
@@ -85,14 +86,27 @@ def read_weather(path: Path, hour_starts: FloatArray) -> Weather:
     return Weather(selected[..., 0], selected[..., 1] / 1000)
 
 
+def _repeat_daily(times: list[time], time_zone: ZoneInfo, hour_starts: FloatArray) -> FloatArray:
+    """Return `times` on each day in turn, from the day before the first to the day after the last."""
+    first_day = datetime.fromtimestamp(hour_starts[0, 0], time_zone).date()
+    days = [first_day + timedelta(days=offset) for offset in range(-1, hour_starts.shape[1] + 1)]
+    return np.array([datetime.combine(day, value, time_zone).timestamp() for day in days for value in times])
+
+
 def read_prices(path: Path, time_zone: ZoneInfo, hour_starts: FloatArray) -> FloatArray:
-    """Return each hour's time-weighted mean price. A price holds from its start until the next start."""
+    """Return each hour's time-weighted mean price. A price holds from its start until the next start.
+
+    If the starts are times of day without a date, the tariff repeats daily.
+    """
     table = read_table(path, ["start", "price"])
     if not table.line_numbers:
         raise InputError(f"{path}: no rows below the header")
-    starts = _parse_seconds(table, "start", time_zone)
-    order = np.argsort(starts, kind="stable")
-    starts, prices = starts[order], np.array(table.parse_numbers("price"))[order]
+    if TIME_OF_DAY_PATTERN.fullmatch(table.columns["start"][0]):
+        starts = _repeat_daily(table.parse_times_of_day("start"), time_zone, hour_starts)
+    else:
+        starts = _parse_seconds(table, "start", time_zone)
+    order = np.argsort(starts, kind="stable") % len(table.line_numbers)
+    starts, prices = np.sort(starts), np.array(table.parse_numbers("price"))[order]
     for index in np.flatnonzero((np.diff(starts) == 0) & (np.diff(prices) != 0)):
         line_number = table.line_numbers[order[index]]
         raise table.create_error(order[index + 1], "start", f"line {line_number} has another price for it")
@@ -128,6 +142,8 @@ def read_events(path: Path, time_zone: ZoneInfo, hour_starts: FloatArray) -> Eve
         is_active |= is_covered
         hours = np.where(is_covered.any(axis=0), (announced - hour_starts[0]) / HOUR_SECONDS, 0)
         announcement_hour = np.maximum(announcement_hour, hours)
+    if len(starts) and not is_active.any():
+        raise InputError(f"{path}: none of its {len(starts)} events lies between first_day and last_day")
     # A day has one announcement: the last of its events', but no later than its first event hour.
     return Events(
         is_active, np.minimum(announcement_hour, np.where(is_active, HOURS, HOUR_COUNT).min(axis=0))

@@ -38,7 +38,9 @@ class ControlProblem:
         self.cooling_prices = energy_prices + reward.event_charge * days.events.is_active / efficiency
         # Heat left in the building at midnight is charged at the day's cheapest rate of removing it. Without
         # this a policy could spend the initial cooling for free; at a higher rate, overcooling would earn.
-        self.stored_heat_price = np.maximum((days.prices / efficiency).min(axis=0), 0)
+        cheapest_hours = (days.prices / efficiency).argmin(axis=0), np.arange(efficiency.shape[1])
+        self.stored_heat_efficiency = efficiency[cheapest_hours]
+        self.stored_heat_price = np.maximum(days.prices[cheapest_hours], 0) / self.stored_heat_efficiency
         self.terminal_prices = reward.cost_weight * self.stored_heat_price * self.model.capacitances
         # Trapezoid rule: the temperature at the end of an hour also starts the next one.
         self.occupied_hours = 0.5 * days.is_occupied + 0.5 * np.roll(days.is_occupied, -1, axis=0)

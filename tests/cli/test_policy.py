@@ -1,0 +1,45 @@
+import json
+
+import onnxruntime
+import pytest
+from typer.testing import CliRunner
+
+from fleetgrad.cli.policy import application
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.factory import create_basis
+from fleetgrad.reports.export import export_policy
+
+
+def run_command(*arguments):
+    return CliRunner().invoke(application, list(map(str, arguments)), catch_exceptions=False).stdout
+
+
+@pytest.fixture
+def file_options(tmp_path):
+    scenario_path, weights_path = tmp_path / "scenario.toml", tmp_path / "policy.safetensors"
+    scenario_path.write_text("[policy]\nhidden_sizes = [8]\n")
+    scenario = load_scenario(scenario_path)
+    task = create_task(scenario.environment)
+    basis = create_basis(scenario.policy, task)
+    export_policy(task, basis.spec, basis.initial_parameters, weights_path)
+    return ["--weights", weights_path, "--scenario", scenario_path]
+
+
+def test_evaluate_prints_every_controller_with_an_interval(file_options):
+    report = json.loads(run_command("evaluate", *file_options, "--episodes", 20, "--json"))
+    estimates = report["metrics"]["cost"]["estimates"]
+    assert list(estimates) == ["policy", "thermostat", "precooling", "perfect_foresight"]
+    assert all(estimate["low"] < estimate["value"] < estimate["high"] for estimate in estimates.values())
+
+
+def test_export_converts_weights_to_onnx(file_options, tmp_path):
+    result = json.loads(run_command("export", tmp_path / "policy.onnx", *file_options, "--json"))
+    metadata = onnxruntime.InferenceSession(result["path"]).get_modelmeta().custom_metadata_map
+    assert metadata["checksum"] == result["checksum"]
+
+
+def test_version_of_a_weights_file_is_refused(file_options):
+    with pytest.raises(InputError, match="either --cluster"):
+        run_command("evaluate", *file_options, "--version", 3)

@@ -1,0 +1,123 @@
+import gymnasium
+import numpy as np
+import pytest
+from gymnasium.utils.env_checker import check_env
+
+from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.files import convert_table
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+
+INDEXES = np.arange(6)
+
+
+class EchoEnvironment(gymnasium.Env):
+    """Observes its constructor's argument, and earns its action."""
+
+    observation_space = gymnasium.spaces.Box(0, 10, (1,))
+    action_space = gymnasium.spaces.Box(2, 6, (1,))
+
+    def __init__(self, value=0.0):
+        self.observation = np.float32([value])
+
+    def reset(self, *, seed=None, options=None):
+        return self.observation, {}
+
+    def step(self, action):
+        return self.observation, action[0], False, False, {}
+
+
+gymnasium.register("Echo-v0", EchoEnvironment, max_episode_steps=3)
+
+
+def create_from_table(**table):
+    return create_task(convert_table(table, EnvironmentConfig, "test"))
+
+
+def test_registered_building_passes_the_gymnasium_checker():
+    environment = gymnasium.make("fleetgrad.envs.building_environment:fleetgrad/Building-v0", member_index=7)
+    check_env(environment.unwrapped)
+    nameplates = [environment.reset(seed=seed)[0][-4:] for seed in (0, 1)]
+    np.testing.assert_array_equal(*nameplates)
+    assert [environment.step(np.zeros(1, np.float32))[2] for _ in range(24)] == [False] * 23 + [True]
+
+
+def test_cartpole_rows_finish_independently_and_repeat_on_reused_instances():
+    task = create_from_table(name="CartPole-v1")
+    assert (task.action_kind, task.action_size, task.horizon) == ("discrete", 2, 500)
+
+    def run_episodes(indexes):
+        episodes = task.start_episodes("fleet", indexes, indexes)
+        returns = 0
+        for _ in range(task.horizon):
+            observations = episodes.get_observations()
+            is_falling_right = observations[:, 2] + observations[:, 3] > 0
+            rewards, finished = episodes.step((is_falling_right & (indexes > 0)).astype(int))
+            returns += rewards
+        assert finished.all()
+        return returns, observations
+
+    returns, observations = run_episodes(INDEXES)
+    assert returns[0] < 12
+    assert (returns[1:] > 200).all()
+    np.testing.assert_array_equal(run_episodes(INDEXES[::-1])[1], observations[::-1])
+
+
+def test_box_actions_and_observations_are_scaled_by_their_bounds():
+    task = create_from_table(name="Echo-v0", options={"value": 7.5})
+    episodes = task.start_episodes("fleet", INDEXES[:3], INDEXES[:3])
+    assert episodes.get_observations().tolist() == [[0.5]] * 3
+    assert episodes.step(np.array([[-1.0], [0.5], [1.0]]))[0].tolist() == [2, 5, 6]
+    assert task.compute_baseline_returns(INDEXES, INDEXES)["thermostat"].tolist() == [18] * 6
+
+
+def test_member_options_fix_each_members_dynamics_and_simulator_options_override_them():
+    task = create_from_table(
+        name="Echo-v0",
+        member_options={"value": [3, 4]},
+        simulator_options={"value": 9},
+        observation_offset=[0],
+        observation_scale=[1],
+    )
+    first, second = (task.start_episodes("fleet", INDEXES, INDEXES + i).get_observations() for i in (0, 1))
+    np.testing.assert_array_equal(first, second)
+    assert len(np.unique(first)) == 6
+    assert ((first >= 3) & (first <= 4)).all()
+    assert (task.start_episodes("simulator", INDEXES, INDEXES).get_observations() == 9).all()
+
+
+def test_discrete_observations_are_one_hot():
+    observations = create_from_table(name="FrozenLake-v1").start_episodes("fleet", INDEXES, INDEXES)
+    assert observations.get_observations()[0].tolist() == [1] + [-1] * 15
+
+
+def test_import_path_may_return_a_task():
+    config = EnvironmentConfig(
+        name="fleetgrad.envs.buildings.task:BuildingTask", options={"config": EnvironmentConfig()}
+    )
+    assert create_task(config).horizon == 24
+
+
+def test_non_finite_observation_is_reported():
+    task = create_from_table(name="Echo-v0", options={"value": float("nan")})
+    with pytest.raises(InputError, match="non-finite observation at step=0"):
+        task.start_episodes("fleet", INDEXES, INDEXES).get_observations()
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ({"name": "Missing-v0"}, "cannot create the environment name='Missing-v0'"),
+        ({"name": "missing.module:create"}, "cannot import"),
+        ({"name": "builtins:dict"}, "returned dict"),
+        ({"name": "Echo-v0", "options": {"size": 1}}, "unexpected keyword argument 'size'"),
+        ({"name": "Echo-v0", "simulator_options": {"size": 1}}, "unexpected keyword argument 'size'"),
+        ({"name": "Echo-v0", "observation_scale": [1, 2]}, "observation_scale has 2 values"),
+        ({"name": "gymnasium.envs.classic_control:CartPoleEnv"}, "set environment.horizon"),
+        ({"name": "Echo-v0", "reward": {"event_charge": 2}}, "reward does not apply"),
+        ({"horizon": 48}, "horizon does not apply"),
+    ],
+)
+def test_invalid_environment_names_the_cause(table, message):
+    with pytest.raises(InputError, match=message):
+        create_from_table(**table)

@@ -1,0 +1,100 @@
+import numpy as np
+import pytest
+from matplotlib.image import imread
+
+from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.learning.factory import create_basis
+from fleetgrad.policy.heads import MEAN_LIMIT
+from fleetgrad.reports.buildings import DayRecord, compare_records
+from fleetgrad.reports.evaluation import evaluate_policy, format_report
+from fleetgrad.reports.plots import plot_report
+from fleetgrad.reports.statistics import compare_controllers
+
+TASK = create_task(EnvironmentConfig())
+POLICY = PolicyConfig(hidden_sizes=(8,), block_count=1)
+BASIS = create_basis(POLICY, TASK)
+INDEXES = np.arange(60)
+
+
+@pytest.fixture(scope="module")
+def report():
+    return evaluate_policy(TASK, BASIS.spec, BASIS.initial_parameters, len(INDEXES))
+
+
+def test_returns_equal_those_of_training_and_stay_below_the_bound(report):
+    returns = {name: estimate.value for name, estimate in report.metrics["return"].estimates.items()}
+    expected = TASK.compute_baseline_returns(INDEXES, INDEXES)
+    expected["policy"] = evaluate_returns(BASIS.spec, BASIS.initial_parameters, TASK, INDEXES, INDEXES)
+    for name, values in expected.items():
+        assert values.mean() == pytest.approx(returns[name])
+        assert returns[name] < returns["perfect_foresight"]
+    groups = report.returns_by_group.values()
+    total = sum(group.episode_count * group.estimates["policy"].value for group in groups)
+    assert total == pytest.approx(expected["policy"].sum())
+
+
+def test_policy_that_copies_the_thermostat_differs_in_no_metric():
+    ratio = TASK.tuned_baselines[0] / MEAN_LIMIT
+    parameters = np.zeros(BASIS.spec.parameter_count, np.float32)
+    parameters[-1] = ratio / np.sqrt(1 - ratio**2)
+    metrics = evaluate_policy(TASK, BASIS.spec, parameters, 50, include_bound=False).metrics
+    assert len(metrics) == 8
+    for comparison in metrics.values():
+        change = comparison.differences["policy"]
+        assert (change.low, change.high) == pytest.approx((0, 0), abs=1e-4)
+
+
+def test_physical_metrics_add_up_to_the_return_and_select_the_right_hours():
+    problem = TASK.create_problem("evaluation", INDEXES, INDEXES)
+    transitions = problem.run_schedule(np.full((24, 1), 0.45))
+    record = DayRecord(problem, transitions)
+    is_event = problem.days.events.is_active
+    penalty = (problem.discomfort_prices * np.array([step.violation for step in transitions]) ** 2).sum(
+        axis=0
+    )
+    np.testing.assert_allclose(
+        record.cost + 0.75 * (record.power * is_event).sum(axis=0) + penalty,
+        -sum(step.reward for step in transitions),
+    )
+    hours = {row: np.flatnonzero(is_event[:, row]) for row in np.flatnonzero(is_event.any(axis=0))}
+    metrics = compare_records(problem, {"thermostat": record})
+    assert metrics["event_kw"].estimates["thermostat"].value == pytest.approx(
+        np.mean([record.power[event, row].mean() for row, event in hours.items()])
+    )
+    assert metrics["rebound_kw"].estimates["thermostat"].value == pytest.approx(
+        np.mean([record.power[event[-1] + 1 : event[-1] + 3, row].mean() for row, event in hours.items()])
+    )
+
+
+def test_intervals_match_normal_theory_and_differences_are_paired():
+    rng = np.random.default_rng(1)
+    thermostat = rng.normal(0, 10, 2500)
+    samples = {"thermostat": thermostat, "policy": thermostat + rng.normal(1, 1, 2500)}
+    comparison = compare_controllers(samples)
+    for estimate, deviation in (
+        (comparison.estimates["thermostat"], 10),
+        (comparison.differences["policy"], 1),
+    ):
+        assert estimate.high - estimate.low == pytest.approx(2 * 1.96 * deviation / 50, rel=0.1)
+    tail = compare_controllers(samples, percentile=95).estimates["thermostat"]
+    assert tail.low < 16.45 < tail.high
+
+
+def test_other_tasks_report_returns_only(tmp_path):
+    task = create_task(EnvironmentConfig(name="CartPole-v1"))
+    basis = create_basis(POLICY, task)
+    report = evaluate_policy(task, basis.spec, basis.initial_parameters, 20)
+    assert [[row["metric"] for row in rows] for rows in format_report(report).values()] == [["return"]]
+    plot_report(report, tmp_path / "report.svg")
+    assert "thermostat" in (tmp_path / "report.svg").read_text()
+
+
+def test_plot_is_written_or_refused_with_the_path(report, tmp_path):
+    plot_report(report, tmp_path / "report.png", [(0, -6.0), (1, -3.0)])
+    assert imread(tmp_path / "report.png").std() > 0.1
+    with pytest.raises(InputError, match=r"report\.doc"):
+        plot_report(report, tmp_path / "report.doc")
