@@ -1,35 +1,30 @@
 """The administrator's synchronous client. It fails over between replicas."""
 
 import contextlib
-import http.client
 import os
-import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-from fleetgrad.config.replica import ReplicaAddress, load_administrator_config
+from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update
-from fleetgrad.server.admin import api
+from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.devices import index_devices
-from fleetgrad.server.cluster.tls import create_client_context
+from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
+from fleetgrad.server.admin.transport import AdminTransport
 
 __all__ = ["AdminClient", "Job", "Policy", "UnavailableError"]
 
-Document = TypeVar("Document")
 Item = TypeVar("Item")
-
-_CONNECT_TIMEOUT_SECONDS = 1.0
-_RESPONSE_TIMEOUT_SECONDS = 15.0
-_RETRY_INTERVAL_SECONDS = 0.1
+Document = TypeVar("Document")
 
 
 class Job(NamedTuple):
@@ -42,12 +37,12 @@ class Policy(NamedTuple):
     coefficients: Coefficients
 
 
-def _split_into_writes(items: Iterable[Item]) -> Iterator[list[Item]]:
+def _split_into_requests(items: Iterable[Item]) -> Iterator[list[Item]]:
     batch: list[Item] = []
     byte_count = 0
     for item in items:
         item_bytes = len(msgspec.msgpack.encode(item))
-        if byte_count + item_bytes > api.MAX_WRITE_BYTES:
+        if batch and byte_count + item_bytes > api.MAX_WRITE_BYTES:
             yield batch
             batch, byte_count = [], 0
         batch.append(item)
@@ -63,63 +58,37 @@ class AdminClient:
     `timeout_seconds`. An instance holds no connection, and may be shared between threads.
     """
 
-    def __init__(self, directory: Path | str, timeout_seconds: float = 30.0) -> None:
-        """`directory` is the cluster directory, its `administrator` directory, or `administrator.toml`."""
-        self._config = load_administrator_config(Path(directory))
-        self._ssl_context = create_client_context(self._config)
-        self._timeout_seconds = timeout_seconds
-        self._replica_index = 0
+    def __init__(
+        self, directory: Path | str, timeout_seconds: float = 30.0, replica_name: str | None = None
+    ) -> None:
+        """`directory` is the cluster directory, its `administrator` directory, or `administrator.toml`.
 
-    def _post_request(self, replica: ReplicaAddress, body: bytes) -> bytes:
-        connection = http.client.HTTPSConnection(
-            replica.host, replica.admin_port, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._ssl_context
-        )
-        try:
-            with contextlib.closing(connection):
-                connection.connect()
-                connection.sock.settimeout(_RESPONSE_TIMEOUT_SECONDS)
-                connection.request("POST", api.ADMIN_PATH, body)
-                response = connection.getresponse()
-                content = response.read()
-        except (OSError, http.client.HTTPException) as error:
-            raise UnavailableError(f"{type(error).__name__}: {error}") from error
-        if response.status != 200:
-            error_type = InputError if response.status < 500 else UnavailableError
-            raise error_type(content.decode(errors="replace"))
-        return content
-
-    def send_request(
-        self, request: api.Request, schema: type[Document], timeout_seconds: float | None = None
-    ) -> Document:
-        """Try every replica at least once, starting with the one that answered last."""
-        body = msgspec.msgpack.encode(request)
-        replicas = self._config.replicas
-        deadline = time.monotonic() + (self._timeout_seconds if timeout_seconds is None else timeout_seconds)
-        failures: dict[str, str] = {}
-        while not failures or time.monotonic() < deadline:
-            time.sleep(_RETRY_INTERVAL_SECONDS if failures else 0)
-            first_index = self._replica_index
-            for index in [*range(first_index, len(replicas)), *range(first_index)]:
-                try:
-                    content = self._post_request(replicas[index], body)
-                except UnavailableError as error:
-                    failures[replicas[index].name] = str(error)
-                else:
-                    self._replica_index = index
-                    return msgspec.msgpack.decode(content, type=schema)
-        causes = "; ".join(f"{name}: {cause}" for name, cause in failures.items())
-        raise UnavailableError(f"no replica served {type(request).__name__} ({causes})")
+        With `replica_name`, the client uses only that replica.
+        """
+        config = load_administrator_config(Path(directory))
+        self.replicas = [replica for replica in config.replicas if replica_name in (None, replica.name)]
+        if not self.replicas:
+            raise InputError(f"replica_name={replica_name!r} is not a replica of {directory}")
+        self.send_request = AdminTransport(config, self.replicas, timeout_seconds).send_request
 
     def _create_write_id(self, after_index: int | None = None) -> api.WriteId:
         return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_head_index())
 
-    def get_status(self, requires_quorum: bool = True) -> api.ClusterStatus:
+    def _observe_cluster(
+        self, request_type: type[api.GetStatus | api.GetDashboard], schema: type[Document]
+    ) -> Document:
+        with contextlib.suppress(UnavailableError):
+            return self.send_request(request_type(), schema, timeout_seconds=0)
+        return self.send_request(request_type(requires_quorum=False), schema, timeout_seconds=0)
+
+    def get_status(self, requires_quorum: bool = True) -> documents.ClusterStatus:
         """Unless `requires_quorum`, try each replica once, and then accept a status without a quorum."""
         if requires_quorum:
-            return self.send_request(api.GetStatus(), api.ClusterStatus)
-        with contextlib.suppress(UnavailableError):
-            return self.send_request(api.GetStatus(), api.ClusterStatus, timeout_seconds=0)
-        return self.send_request(api.GetStatus(requires_quorum=False), api.ClusterStatus, timeout_seconds=0)
+            return self.send_request(api.GetStatus(), documents.ClusterStatus)
+        return self._observe_cluster(api.GetStatus, documents.ClusterStatus)
+
+    def get_dashboard(self) -> documents.Dashboard:
+        return self._observe_cluster(api.GetDashboard, documents.Dashboard)
 
     def get_head_index(self) -> int:
         return self.send_request(api.GetHeadIndex(), int)
@@ -128,18 +97,25 @@ class AdminClient:
         """Return the job, with its current coordinator settings, and its policy specification."""
         return self.send_request(api.GetJob(), Job)
 
+    def get_server_key(self, includes_private_key: bool = False) -> documents.ServerKey:
+        return self.send_request(api.GetServerKey(includes_private_key), documents.ServerKey)
+
     def get_coefficients(self, version: int | None = None) -> Policy:
         """Return `version`, or the latest version."""
-        policy = self.send_request(api.GetPolicy(version), api.PolicyDocument)
+        policy = self.send_request(api.GetPolicy(version), documents.PolicyDocument)
         blocks = decode_update(policy.update, policy.block_size, policy.block_count)
         return Policy(policy.version, Coefficients(policy.block_size).add_deltas(blocks))
 
-    def iterate_entry_pages(self, first_index: int = 1) -> Iterator[list[bytes]]:
-        """Yield the encoded entries from `first_index` to the head at the time of the call."""
-        head_index = self.get_head_index()
-        while first_index <= head_index:
-            request = api.ReadEntries(first_index, min(head_index - first_index + 1, api.MAX_PAGE_SIZE))
+    def iterate_entry_pages(
+        self, first_index: int = 1, last_index: int | None = None
+    ) -> Iterator[list[bytes]]:
+        """Yield the encoded entries up to `last_index`, by default the head at the time of the call."""
+        last_index = self.get_head_index() if last_index is None else last_index
+        while first_index <= last_index:
+            request = api.ReadEntries(first_index, min(last_index - first_index + 1, api.MAX_PAGE_SIZE))
             page = self.send_request(request, list[bytes])
+            if not page:
+                raise InputError(f"the log has no entry at index={first_index}")
             first_index += len(page)
             yield page
 
@@ -147,14 +123,83 @@ class AdminClient:
         """Return the encoded entries from `first_index` to the head. See `entries.decode_entry`."""
         return [entry for page in self.iterate_entry_pages(first_index) for entry in page]
 
+    def list_versions(self, max_count: int, max_version: int | None = None) -> list[documents.VersionSummary]:
+        """Return the newest versions up to `max_version`, newest first."""
+        return self.send_request(api.ListVersions(max_version, max_count), list[documents.VersionSummary])
+
+    def get_version(self, version: int | None = None) -> documents.VersionDetails:
+        return self.send_request(api.GetVersion(version), documents.VersionDetails)
+
+    def list_admin_entries(self, max_count: int, max_index: int | None = None) -> list[documents.AdminEntry]:
+        """Return the newest entries up to `max_index` that are not rounds, newest first."""
+        return self.send_request(api.ListAdminEntries(max_index, max_count), list[documents.AdminEntry])
+
+    def find_devices(self, names: Iterable[str]) -> dict[str, DeviceRecord]:
+        """Return those of `names` that are enrolled."""
+        return {
+            record.name: record
+            for batch in _split_into_requests(names)
+            for record in self.send_request(api.FindDevices(batch), list[DeviceRecord])
+        }
+
+    def get_device(self, name: str) -> DeviceRecord:
+        for record in self.find_devices([name]).values():
+            return record
+        raise InputError(f"name={name!r} is not enrolled")
+
+    def iterate_devices(
+        self, labels: Mapping[str, str], revoked_only: bool = False, page_size: int = api.MAX_PAGE_SIZE
+    ) -> Iterator[DeviceRecord]:
+        """Yield the devices that have all of `labels`, in order of enrolment."""
+        agent_index = 0
+        while True:
+            request = api.ListDevices(dict(labels), revoked_only, agent_index, page_size)
+            page = self.send_request(request, list[DeviceRecord])
+            yield from page
+            if len(page) < page_size:
+                return
+            agent_index = page[-1].agent_index
+
+    def list_outcomes(self, name: str, max_count: int) -> list[documents.OutcomeRecord]:
+        """Return the device's decided submissions, highest sequence first."""
+        return self.send_request(api.ListOutcomes(name, max_count), list[documents.OutcomeRecord])
+
     def enrol_devices(self, devices: Iterable[Device]) -> int:
         """Add devices or replace their keys and labels. Return how many were new or different.
 
         All of `devices` are validated before the first write. After an interruption, repeat the call.
         """
         changed_count, head_index = 0, None
-        for batch in _split_into_writes(index_devices(devices).values()):
-            request = api.EnrolDevices(self._create_write_id(head_index), batch)
-            result = self.send_request(request, api.WriteResult)
+        for batch in _split_into_requests(index_devices(devices).values()):
+            result = self.send_request(
+                api.EnrolDevices(self._create_write_id(head_index), batch), WriteResult
+            )
             changed_count, head_index = changed_count + result.device_count, result.head_index
         return changed_count
+
+    def revoke_devices(self, names: Iterable[str], reason: str = "") -> int:
+        """Revoke devices permanently, with their pending submissions. Return how many are newly revoked."""
+        return sum(
+            self.send_request(
+                api.RevokeDevices(self._create_write_id(), batch, reason), WriteResult
+            ).device_count
+            for batch in _split_into_requests(names)
+        )
+
+    def pause_training(self, reason: str) -> WriteResult:
+        if not reason.strip():
+            raise InputError(f"reason={reason!r} is empty")
+        return self.send_request(api.SetPause(self._create_write_id(), reason), WriteResult)
+
+    def resume_training(self) -> WriteResult:
+        return self.send_request(api.SetPause(self._create_write_id(), ""), WriteResult)
+
+    def roll_back_policy(self, source_version: int, reason: str = "") -> WriteResult:
+        """Commit the weights of `source_version` as a new version. All earlier gradients become stale."""
+        return self.send_request(
+            api.RollBackPolicy(self._create_write_id(), source_version, reason), WriteResult
+        )
+
+    def configure_training(self, settings: Mapping[str, Any]) -> WriteResult:
+        """Change fields of `CoordinatorConfig`."""
+        return self.send_request(api.ConfigureTraining(self._create_write_id(), dict(settings)), WriteResult)

@@ -1,6 +1,5 @@
-"""Run the admin API of a replica."""
+"""Run the admin API, health endpoints and metrics of a replica."""
 
-import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Iterable
@@ -9,11 +8,12 @@ from aiohttp import web
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.monitor import Monitor
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.admin.status import StatusCollector
 from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session
-from fleetgrad.server.cluster.tls import create_admin_server_context
+from fleetgrad.server.cluster.tls import create_admin_server_context, load_server_private_key
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.storage.commit_log import CommitLog
@@ -37,19 +37,17 @@ async def _serve_routes(
 async def serve_admin(config: ReplicaConfig) -> None:
     follower = ArchiveFollower(config.archive_path)
     reader = ArchiveReader(config.archive_path)
+    host, address = config.listen_host, config.address
     async with create_session(config) as session:
-        collector = StatusCollector(config, session, reader)
-        service = AdminService(
-            follower, reader, CommitLog(create_local_etcd_client(config, session)), collector
-        )
-        routes = [web.post(api.ADMIN_PATH, service.serve_request)]
+        log = CommitLog(create_local_etcd_client(config, session))
+        monitor = Monitor(config, follower, reader, log, StatusCollector(config, session, reader))
+        service = AdminService(follower, reader, log, monitor, load_server_private_key(config))
+        admin_routes = [web.post(api.ADMIN_PATH, service.serve_request)]
         async with (
-            _serve_routes(
-                config.listen_host, config.address.admin_port, routes, create_admin_server_context(config)
-            ),
-            asyncio.TaskGroup() as tasks,
+            _serve_routes(host, address.admin_port, admin_routes, create_admin_server_context(config)),
+            _serve_routes(host, address.metrics_port, monitor.list_public_routes(), None),
         ):
-            tasks.create_task(follower.poll_archive(0.02))
+            await follower.poll_archive(0.02)
 
 
 def main() -> None:

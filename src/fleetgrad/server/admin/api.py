@@ -4,7 +4,7 @@ Status 400 means an invalid request, and 503 that another replica should be trie
 Every request is answered from an archive that has reached a head confirmed after the request arrived.
 """
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
@@ -16,8 +16,9 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_WRITE_BYTES = 1 << 19
 """The limit on the devices or names of one write. It bounds how long that entry can delay a round."""
 MAX_PAGE_SIZE = 10_000
+MAX_LABEL_COUNT = 16
 
-Index = Annotated[int, msgspec.Meta(ge=0, lt=2**63)]
+Index = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
 Reason = Annotated[str, msgspec.Meta(max_length=1000)]
 
@@ -34,12 +35,21 @@ class GetStatus(_Request):
     requires_quorum: bool = True
 
 
+class GetDashboard(_Request):
+    requires_quorum: bool = True
+
+
 class GetHeadIndex(_Request):
     pass
 
 
 class GetJob(_Request):
     pass
+
+
+class GetServerKey(_Request):
+    includes_private_key: bool
+    """For backups: without it, a restored cluster could not talk to any device."""
 
 
 class GetPolicy(_Request):
@@ -51,6 +61,36 @@ class ReadEntries(_Request):
     max_count: PageSize
 
 
+class ListVersions(_Request):
+    max_version: Index | None
+    max_count: PageSize
+
+
+class GetVersion(_Request):
+    version: Index | None
+
+
+class ListAdminEntries(_Request):
+    max_index: Index | None
+    max_count: PageSize
+
+
+class FindDevices(_Request):
+    names: list[str]
+
+
+class ListDevices(_Request):
+    labels: dict[str, str]
+    revoked_only: bool
+    after_agent_index: Index
+    max_count: PageSize
+
+
+class ListOutcomes(_Request):
+    name: str
+    max_count: PageSize
+
+
 class WriteId(msgspec.Struct, frozen=True):
     """Makes a write take effect at most once, whichever replicas receive it and however late."""
 
@@ -59,56 +99,36 @@ class WriteId(msgspec.Struct, frozen=True):
     """An index that was committed before the first attempt. Later entries are searched for `commit_id`."""
 
 
-class WriteRequest(_Request):
+class EnrolDevices(_Request):
     write_id: WriteId
-
-
-class EnrolDevices(WriteRequest):
     devices: list[Device]
 
 
-Request = GetStatus | GetHeadIndex | GetJob | GetPolicy | ReadEntries | EnrolDevices
+class RevokeDevices(_Request):
+    write_id: WriteId
+    names: list[str]
+    reason: Reason
 
 
-class WriteResult(msgspec.Struct, frozen=True):
-    head_index: int
-    """The entry of the write, or the head at which it was found to change nothing."""
-    version: int
-    device_count: int
-    """The devices that the entry enrols, changes or revokes."""
+class SetPause(_Request):
+    write_id: WriteId
+    reason: Reason
+    """Empty to resume."""
 
 
-class PolicyDocument(msgspec.Struct, frozen=True):
-    version: int
-    block_size: int
-    block_count: int
-    update: bytes
-    """The deltas from version 0, in the format of `policy.update_codec`."""
+class RollBackPolicy(_Request):
+    write_id: WriteId
+    source_version: Index
+    reason: Reason
 
 
-class ReplicaStatus(msgspec.Struct, frozen=True):
-    name: str
-    state: str
-    """`serving`, `degraded` (some gateway workers serve), `no_quorum`, `catching_up` or `unreachable`."""
-    is_leader: bool
-    lag_entries: int | None
-    """How far its archive is behind, or None if its archiver did not answer."""
-    pending_agent_count: int
-    bytes_received: int
-    bytes_sent: int
+class ConfigureTraining(_Request):
+    write_id: WriteId
+    settings: dict[str, Any]
+    """The fields of `CoordinatorConfig` to change. Numbers may be given as text."""
 
 
-class ClusterStatus(msgspec.Struct, frozen=True):
-    has_quorum: bool
-    """If false, the other fields come from one replica's archive and can be out of date."""
-    version: int
-    round_index: int
-    head_index: int
-    pause_reason: str
-    leader: str | None
-    commit_age_seconds: float
-    """Since the latest version was committed."""
-    enrolled_count: int
-    revoked_count: int
-    active_count: int
-    replicas: list[ReplicaStatus]
+WriteRequest = EnrolDevices | RevokeDevices | SetPause | RollBackPolicy | ConfigureTraining
+LogQuery = GetHeadIndex | GetJob | GetPolicy | ReadEntries | ListVersions | GetVersion | ListAdminEntries
+DeviceQuery = FindDevices | ListDevices | ListOutcomes
+Request = GetStatus | GetDashboard | GetServerKey | LogQuery | DeviceQuery | WriteRequest

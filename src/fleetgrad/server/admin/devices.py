@@ -5,9 +5,10 @@ from collections.abc import Iterable
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
+from fleetgrad.server.admin.api import MAX_LABEL_COUNT
 
 MAX_TEXT_LENGTH = 128
-MAX_LABEL_COUNT = 16
+_TEXT_RULE = f"must have 1 to {MAX_TEXT_LENGTH} printable characters, with no space at either end"
 
 _FIELD_PRIME = 2**255 - 19
 _SMALL_ORDER_COORDINATES = frozenset(
@@ -31,18 +32,15 @@ def _is_valid_text(text: str) -> bool:
     return 0 < len(text) <= MAX_TEXT_LENGTH and text.isprintable() and text == text.strip()
 
 
-def validate_device(device: Device) -> None:
-    rule = "must have 1 to 128 printable characters, with no space at either end"
-    if not _is_valid_text(device.name):
-        raise InputError(f"name={device.name[:200]!r} {rule}")
-    if not is_usable_public_key(device.public_key):
-        raise InputError(f"the public_key of name={device.name!r} is not a usable 32-byte X25519 key")
-    if len(device.labels) > MAX_LABEL_COUNT:
-        raise InputError(f"name={device.name!r} has {len(device.labels)} labels, above {MAX_LABEL_COUNT}")
-    for key, value in device.labels.items():
+def validate_name_and_labels(name: str, labels: dict[str, str]) -> None:
+    if not _is_valid_text(name):
+        raise InputError(f"name={name[:200]!r} {_TEXT_RULE}")
+    if len(labels) > MAX_LABEL_COUNT:
+        raise InputError(f"name={name!r} has {len(labels)} labels; the limit is {MAX_LABEL_COUNT}")
+    for key, value in labels.items():
         if not (_is_valid_text(key) and _is_valid_text(value)) or "=" in key:
             raise InputError(
-                f"label {key[:200]!r}={value[:200]!r} of name={device.name!r}: key and value {rule}, "
+                f"label {key[:200]!r}={value[:200]!r} of name={name!r}: key and value {_TEXT_RULE}, "
                 "and the key must not contain '='"
             )
 
@@ -55,7 +53,9 @@ def index_devices(devices: Iterable[Device]) -> dict[int, Device]:
     """Validate `devices` and return them by agent ID. Exact repetitions are dropped."""
     devices_by_id: dict[int, Device] = {}
     for device in devices:
-        validate_device(device)
+        validate_name_and_labels(device.name, device.labels)
+        if not is_usable_public_key(device.public_key):
+            raise InputError(f"the public_key of name={device.name!r} is not a usable 32-byte X25519 key")
         first_device = devices_by_id.setdefault(compute_agent_id(device.name), device)
         if first_device.name != device.name:
             raise create_collision_error(device.name, first_device.name)

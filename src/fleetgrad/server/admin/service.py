@@ -8,11 +8,13 @@ import time
 import msgspec
 from aiohttp import web
 
-from fleetgrad.coordinator.genesis import read_job
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin import api, queries
+from fleetgrad.protocol.envelope import derive_public_key
+from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.device_queries import answer_device_query
+from fleetgrad.server.admin.log_queries import answer_log_query
+from fleetgrad.server.admin.monitor import Monitor
 from fleetgrad.server.admin.reader import ArchiveReader
-from fleetgrad.server.admin.status import StatusCollector
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -31,12 +33,18 @@ logger = logging.getLogger(__name__)
 
 class AdminService:
     def __init__(
-        self, follower: ArchiveFollower, reader: ArchiveReader, log: CommitLog, collector: StatusCollector
+        self,
+        follower: ArchiveFollower,
+        reader: ArchiveReader,
+        log: CommitLog,
+        monitor: Monitor,
+        server_private_key: bytes,
     ) -> None:
         self._follower = follower
         self._reader = reader
         self._log = log
-        self._collector = collector
+        self._monitor = monitor
+        self._server_private_key = server_private_key
         self._write_lock = asyncio.Lock()
 
     async def serve_request(self, http_request: web.Request) -> web.Response:
@@ -61,23 +69,26 @@ class AdminService:
         await self._wait_for_index(await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS))
 
     async def _answer_request(self, request: api.Request) -> object:
-        if isinstance(request, api.GetStatus) and not request.requires_quorum:
-            return await self._collector.collect_status(self._follower.state, has_quorum=False)
-        await self._synchronize_archive()
-        run_query = self._reader.run_query
-        match request:
-            case api.WriteRequest():
-                return await self._commit_write(request)
-            case api.GetStatus():
-                return await self._collector.collect_status(self._follower.state, has_quorum=True)
-            case api.GetHeadIndex():
-                return self._follower.state.head_index
-            case api.GetJob():
-                return await run_query(read_job), self._follower.state.spec
-            case api.GetPolicy():
-                return await run_query(queries.get_policy, request.version)
-            case api.ReadEntries():
-                return await run_query(queries.read_entry_page, request.first_index, request.max_count)
+        if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:
+            await self._synchronize_archive()
+        if isinstance(request, api.WriteRequest):
+            return await self._commit_write(request)
+        if isinstance(request, api.LogQuery):
+            return await self._reader.run_query(answer_log_query, request)
+        if isinstance(request, api.DeviceQuery):
+            return await self._reader.run_query(answer_device_query, request)
+        if isinstance(request, api.GetServerKey):
+            return self._get_server_key(request.includes_private_key)
+        if isinstance(request, api.GetStatus):
+            return await self._monitor.collect_status(request.requires_quorum)
+        return await self._monitor.collect_dashboard(request.requires_quorum)
+
+    def _get_server_key(self, includes_private_key: bool) -> documents.ServerKey:
+        public_key = derive_public_key(self._server_private_key)
+        if not includes_private_key:
+            return documents.ServerKey(public_key, b"")
+        logger.info("exported the server key to an administrator")
+        return documents.ServerKey(public_key, self._server_private_key)
 
     async def _wait_for_due_round(self) -> None:
         round_index = self._follower.state.round_index
@@ -87,7 +98,7 @@ class AdminService:
         ):
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _commit_write(self, request: api.WriteRequest) -> api.WriteResult:
+    async def _commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
                 while True:

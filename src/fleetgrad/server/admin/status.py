@@ -1,18 +1,21 @@
-"""Collecting the status of the cluster from its archivers and gateway workers."""
+"""Collecting the status of the cluster from its supervisors and gateway workers."""
 
 import asyncio
 import contextlib
 import time
+from collections import Counter
 
 import aiohttp
 
 from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
 from fleetgrad.coordinator.state import State
-from fleetgrad.server.admin import api, queries
+from fleetgrad.server.admin import documents
+from fleetgrad.server.admin.device_queries import count_devices
+from fleetgrad.server.admin.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.reader import ArchiveReader
-from fleetgrad.server.cluster.archiver_client import ArchiverClient
 from fleetgrad.server.cluster.connections import create_local_etcd_client, fetch_document
 from fleetgrad.server.cluster.election import read_leader_name
+from fleetgrad.server.cluster.reports import REPORT_PATH, ReplicaReport, ReplicaState
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
 from fleetgrad.storage.commit_log import EtcdError
 
@@ -57,26 +60,30 @@ class StatusCollector:
 
     async def _fetch_replica_status(
         self, replica: ReplicaAddress, head_index: int, leader: str | None
-    ) -> api.ReplicaStatus:
-        archiver = ArchiverClient(self._session, self._format_url(replica, replica.archiver_port))
-        archive, workers = await asyncio.gather(
-            archiver.fetch_status(PROBE_TIMEOUT_SECONDS), self.fetch_workers(replica)
+    ) -> documents.ReplicaStatus:
+        report_url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
+        report, workers = await asyncio.gather(
+            fetch_document(self._session, report_url, ReplicaReport, PROBE_TIMEOUT_SECONDS),
+            self.fetch_workers(replica),
         )
-        return api.ReplicaStatus(
+        is_recovering = report is not None and report.state is not ReplicaState.READY
+        archive = report.archive if report else None
+        return documents.ReplicaStatus(
             name=replica.name,
-            state=summarize_workers(workers),
+            state=report.state.value if report and is_recovering else summarize_workers(workers),
+            detail=report.detail if report else "",
             is_leader=replica.name == leader,
             lag_entries=max(head_index - archive.head_index, 0) if archive else None,
             pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
-            bytes_received=sum(worker.counters.get("bytes_received", 0) for worker in workers if worker),
-            bytes_sent=sum(worker.counters.get("bytes_sent", 0) for worker in workers if worker),
+            bytes_received=sum(worker.bytes_received for worker in workers if worker),
+            bytes_sent=sum(worker.bytes_sent for worker in workers if worker),
         )
 
-    async def collect_status(self, state: State, has_quorum: bool) -> api.ClusterStatus:
+    async def collect_status(self, state: State, has_quorum: bool) -> documents.ClusterStatus:
         leader = await self.fetch_leader_name() if has_quorum else None
-        enrolled_count, revoked_count = await self._reader.run_query(queries.count_agents)
-        commit_unix_time = await self._reader.run_query(queries.get_commit_unix_time)
-        return api.ClusterStatus(
+        enrolled_count, revoked_count = await self._reader.run_query(count_devices)
+        commit_unix_time = await self._reader.run_query(get_commit_unix_time)
+        return documents.ClusterStatus(
             has_quorum=has_quorum,
             version=state.version,
             round_index=state.round_index,
@@ -91,3 +98,11 @@ class StatusCollector:
                 *(self._fetch_replica_status(r, state.head_index, leader) for r in self._config.replicas)
             ),
         )
+
+    async def count_requests(self) -> dict[str, int]:
+        """Return the totals of all reachable workers by result."""
+        counts: Counter[str] = Counter()
+        for workers in await asyncio.gather(*map(self.fetch_workers, self._config.replicas)):
+            for worker in filter(None, workers):
+                counts.update(worker.request_counts)
+        return dict(counts)

@@ -17,5 +17,7 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     refusal_reason: str
     """Why the worker refuses every request: `no_quorum` or `catching_up`. Empty while it serves."""
     pending_agent_count: int
-    counters: dict[str, int]
-    """Totals since the worker started."""
+    bytes_received: int
+    bytes_sent: int
+    request_counts: dict[str, int]
+    """By result: `served`, `refused_<reason>` or `dropped_<reason>`. Totals start with the worker."""

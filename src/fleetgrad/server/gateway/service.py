@@ -114,10 +114,13 @@ class GatewayService:
 
     async def _serve_status(self, request: web.Request) -> web.Response:
         reason = self._refusal_reason or RefusalReason.CATCHING_UP
+        counters = dict(self._gateway.counters)
         return create_document_response(
             GatewayStatus(
                 "" if self._is_confirmed else reason.name.lower(),
                 self._gateway.pending.agent_count,
-                dict(self._gateway.counters),
+                counters.pop("bytes_received", 0),
+                counters.pop("bytes_sent", 0),
+                counters,
             )
         )

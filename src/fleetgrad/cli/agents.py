@@ -1,0 +1,148 @@
+"""`fleetgrad agents`: enrol, inspect and revoke devices."""
+
+from collections import Counter
+from itertools import islice
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fleetgrad.cli.admin_options import (
+    DEFAULT_DIRECTORY,
+    DirectoryOption,
+    LimitOption,
+    ReasonOption,
+    parse_assignments,
+)
+from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.config.tables import read_table
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.errors import InputError
+from fleetgrad.server.admin.api import MAX_PAGE_SIZE
+from fleetgrad.server.admin.enrolment import Provisioner, enrol_from_file, parse_public_key
+from fleetgrad.server.admin_client import AdminClient
+
+_RECENT_OUTCOME_COUNT = 100
+
+application = create_application("Enrol, inspect and revoke devices.")
+
+NameArgument = Annotated[str, typer.Argument(help="The device's name.")]
+LabelOption = Annotated[
+    list[str] | None, typer.Option("--label", help="key=value. A device must have all given labels.")
+]
+OutputOption = Annotated[
+    Path | None, typer.Option(help="Generate keys, and write one provisioning file per device here.")
+]
+
+
+@application.command("enrol")
+def enrol_devices(
+    file: Annotated[Path, typer.Argument(help="CSV with name, public_key, and one column per label.")],
+    output_directory: OutputOption = None,
+    replace_keys: Annotated[
+        bool, typer.Option("--replace-keys", help="Rotate enrolled devices to the keys in the file.")
+    ] = False,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Add devices and update their labels. Repeating the command changes nothing."""
+    print_result(enrol_from_file(AdminClient(directory), file, output_directory, replace_keys), as_json)
+
+
+@application.command("list")
+def list_devices(
+    label: LabelOption = None,
+    revoked: Annotated[bool, typer.Option("--revoked", help="Only revoked devices.")] = False,
+    limit: Annotated[int, typer.Option(min=1, max=10**9, help="The most devices to print.")] = 100,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """List devices in order of enrolment."""
+    page_size = min(limit + 1, MAX_PAGE_SIZE)
+    devices = AdminClient(directory).iterate_devices(parse_assignments(label), revoked, page_size)
+    print_result(list(islice(devices, limit)), as_json)
+    if next(devices, None):
+        typer.echo(f"more devices match; raise --limit={limit}", err=True)
+
+
+@application.command("show")
+def show_device(
+    name: NameArgument, directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Show a device, and count the outcomes of its last 100 submissions."""
+    client = AdminClient(directory)
+    device = client.get_device(name)
+    outcomes = client.list_outcomes(name, _RECENT_OUTCOME_COUNT)
+    activity = {
+        "last_outcome_time": outcomes[0].time if outcomes else None,
+        "recent_outcomes": dict(Counter(record.outcome for record in outcomes)),
+    }
+    print_result(msgspec.structs.asdict(device) | activity, as_json)
+
+
+@application.command("outcomes")
+def list_outcomes(
+    name: NameArgument,
+    limit: LimitOption = 20,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """List what the rounds decided about a device's submissions, newest first."""
+    print_result(AdminClient(directory).list_outcomes(name, limit), as_json)
+
+
+@application.command("revoke")
+def revoke_devices(
+    names: Annotated[list[str] | None, typer.Argument(help="The devices' names.")] = None,
+    label: LabelOption = None,
+    file: Annotated[Path | None, typer.Option(help="CSV with a name column.")] = None,
+    reason: ReasonOption = "",
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke devices permanently. Their pending submissions are never applied."""
+    if sum(map(bool, (names, label, file))) != 1:
+        raise InputError("select devices in exactly one way: by names, by --label or by --file")
+    client = AdminClient(directory)
+    if label:
+        names = [device.name for device in client.iterate_devices(parse_assignments(label))]
+    else:
+        names = read_table(file, ["name"]).columns["name"] if file else names or []
+        if unknown_names := set(names).difference(client.find_devices(names)):
+            raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was revoked")
+    if not names:
+        raise InputError(f"no device matches {label or file}")
+    revoked_count = client.revoke_devices(names, reason)
+    print_result(
+        {"revoked_count": revoked_count, "already_revoked_count": len(set(names)) - revoked_count}, as_json
+    )
+
+
+@application.command("rotate-key")
+def rotate_key(
+    name: NameArgument,
+    public_key: Annotated[str | None, typer.Option(help="The new key, in hexadecimal or Base64.")] = None,
+    output_directory: OutputOption = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace a device's key. The old key stops working at once; labels and history stay."""
+    if (public_key is None) == (output_directory is None):
+        raise InputError("pass exactly one of --public-key and --output-directory")
+    client = AdminClient(directory)
+    device = client.get_device(name)
+    if device.is_revoked:
+        raise InputError(f"name={name!r} is revoked; enrol the device under a new name")
+    if output_directory is not None:
+        provisioner = Provisioner(client, output_directory)
+        if (path := provisioner.get_path(name)).exists():
+            raise InputError(f"{path} exists, and its key may be in use; choose another --output-directory")
+        [new_key] = provisioner.provision_devices([name])
+    else:
+        try:
+            new_key = parse_public_key(public_key or "")
+        except ValueError as error:
+            raise InputError(f"--public-key={public_key!r}: {error}") from error
+    client.enrol_devices([Device(name, new_key, device.labels)])
+    print_result(client.get_device(name), as_json)

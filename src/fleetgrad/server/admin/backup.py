@@ -1,0 +1,124 @@
+"""Online, incremental backups, and restoring a cluster from one.
+
+A backup is a directory with an archive and the server key. Its archive is built by applying the log, like a
+replica's, so every entry is verified on the way and an interrupted run leaves a valid, shorter backup.
+"""
+
+import contextlib
+import sqlite3
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.coordinator.entries import hash_entry
+from fleetgrad.coordinator.rollback import create_restore
+from fleetgrad.coordinator.state import create_entry
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import KEY_SIZE
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.cluster.creation import create_cluster
+from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
+from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
+from fleetgrad.storage.archive import Archive
+
+ARCHIVE_FILE = "archive.sqlite"
+
+
+class BackupReport(msgspec.Struct, frozen=True):
+    head_index: int
+    head_hash: str
+    version: int
+    copied_entry_count: int
+    size_bytes: int
+
+
+class RestoreReport(msgspec.Struct, frozen=True):
+    backup_version: int
+    version: int
+    """Has the weights of `backup_version`, and a number that the lost cluster cannot have used."""
+
+
+@contextlib.contextmanager
+def _report_file_errors(backup_directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, sqlite3.Error) as error:
+        raise InputError(f"backup_directory={backup_directory}: {error}") from error
+
+
+def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
+    head_index = client.get_head_index()
+    if archive.head_index > 0:
+        pages = client.iterate_entry_pages(archive.head_index, min(archive.head_index, head_index))
+        if [hash_entry(entry) for page in pages for entry in page] != [archive.head_hash]:
+            raise InputError(
+                f"the backup's entry at index={archive.head_index} is not in this cluster's log; "
+                "the backup is kept, so choose another directory"
+            )
+    for page in client.iterate_entry_pages(archive.head_index + 1, head_index):
+        archive.append_entries(page)
+
+
+def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
+    """Create a backup, or extend an existing one of the same log to the current head."""
+    archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
+    private_key = client.get_server_key(includes_private_key=True).private_key
+    with _report_file_errors(backup_directory):
+        backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with try_lock_directory(backup_directory) as lock:
+            if lock is None:
+                raise InputError(f"another backup is writing to {backup_directory}")
+            if not key_path.exists():
+                if any(backup_directory.iterdir()):
+                    raise InputError(f"{backup_directory} is neither empty nor a backup")
+                write_file_durably(key_path, private_key)
+            if key_path.read_bytes() != private_key:
+                raise InputError(f"{backup_directory} is a backup of another cluster")
+            archive_path.touch(0o600)
+            with contextlib.closing(Archive(archive_path)) as archive:
+                previous_index = archive.head_index
+                _copy_new_entries(client, archive)
+                state = archive.state
+        return BackupReport(
+            head_index=state.head_index,
+            head_hash=state.head_hash.hex(),
+            version=state.version,
+            copied_entry_count=state.head_index - previous_index,
+            size_bytes=archive_path.stat().st_size,
+        )
+
+
+def _read_server_key(backup_directory: Path) -> bytes:
+    path = backup_directory / SERVER_KEY_FILE
+    private_key = path.read_bytes()
+    if len(private_key) != KEY_SIZE:
+        raise InputError(f"{path} has {len(private_key)} bytes, expected {KEY_SIZE}")
+    return private_key
+
+
+def restore_backup(
+    backup_directory: Path, cluster_directory: Path, addresses: Sequence[ReplicaAddress]
+) -> RestoreReport:
+    """Write a new cluster directory that continues the backup's log. The backup is not modified."""
+    with _report_file_errors(backup_directory):
+        private_key = _read_server_key(backup_directory)
+        cluster_directory.absolute().parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
+            path = Path(temporary_directory) / ARCHIVE_FILE
+            with (
+                contextlib.closing(Archive(backup_directory / ARCHIVE_FILE, read_only=True)) as backup,
+                contextlib.closing(sqlite3.connect(path)) as copy,
+            ):
+                backup.connection.backup(copy)
+            verify_archive(path)
+            with contextlib.closing(Archive(path)) as archive:
+                backup_version, now = archive.state.version, time.time()
+                archive.append_entries([create_entry(archive.state, create_restore(archive, now), now)])
+                report = RestoreReport(backup_version, archive.state.version)
+            create_cluster(cluster_directory, path, addresses, private_key)
+    return report

@@ -1,0 +1,151 @@
+"""The documents with which the admin API answers. Times are in ISO 8601, from the writer's clock."""
+
+import msgspec
+
+
+class WriteResult(msgspec.Struct, frozen=True):
+    head_index: int
+    """The entry of the write, or the head at which it was found to change nothing."""
+    version: int
+    device_count: int
+    """The devices that the entry enrols, changes or revokes."""
+
+
+class PolicyDocument(msgspec.Struct, frozen=True):
+    version: int
+    block_size: int
+    block_count: int
+    update: bytes
+    """The deltas from version 0, in the format of `policy.update_codec`."""
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    name: str
+    state: str
+    """`serving`, `degraded` (some workers serve), `waiting`, `catching_up`, `no_quorum` or `unreachable`."""
+    detail: str
+    """What a recovering replica waits for."""
+    is_leader: bool
+    lag_entries: int | None
+    """How far its archive is behind, or None if its archiver did not answer."""
+    pending_agent_count: int
+    bytes_received: int
+    bytes_sent: int
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    has_quorum: bool
+    """If false, the other fields come from one replica's archive and can be out of date."""
+    version: int
+    round_index: int
+    head_index: int
+    pause_reason: str
+    leader: str | None
+    commit_age_seconds: float
+    """Since the latest version was committed."""
+    enrolled_count: int
+    revoked_count: int
+    active_count: int
+    replicas: list[ReplicaStatus]
+
+
+class ServerKey(msgspec.Struct, frozen=True):
+    public_key: bytes
+    private_key: bytes
+
+    def __repr__(self) -> str:
+        return f"ServerKey(public_key={self.public_key.hex()})"
+
+
+class DeviceRecord(msgspec.Struct, frozen=True, gc=False):
+    name: str
+    agent_index: int
+    is_revoked: bool
+    labels: dict[str, str]
+    public_key: str
+    """In hexadecimal."""
+
+
+class OutcomeRecord(msgspec.Struct, frozen=True):
+    sequence: int
+    outcome: str
+    version: int | None
+    """The version that absorbed the submission."""
+    base_version: int
+    round_index: int
+    time: str
+
+
+class VersionSummary(msgspec.Struct, frozen=True):
+    version: int
+    time: str
+    origin: str
+    """`genesis`, `round N` or `rollback to N`."""
+    applied_count: int
+    filtered_count: int
+    stale_count: int
+    policy_digest: str
+
+
+class SubmissionRecord(msgspec.Struct, frozen=True):
+    name: str
+    sequence: int
+    base_version: int
+    outcome: str
+    digest: str
+
+
+class VersionDetails(VersionSummary, frozen=True):
+    entry_index: int
+    entry_hash: str
+    adversary_bound: int | None
+    diagnostics: dict[str, float]
+    submissions: list[SubmissionRecord]
+
+
+class AdminEntry(msgspec.Struct, frozen=True):
+    """One line of the audit trail."""
+
+    index: int
+    time: str
+    action: str
+    details: str
+
+
+class RoundSummary(msgspec.Struct, frozen=True):
+    round_index: int
+    unix_time: float
+    version: int | None
+    pause_reason: str
+    outcome_counts: dict[str, int]
+    median_version_lag: int | None
+    max_version_lag: int | None
+    """Of the applied submissions, against the parent version."""
+    adversary_bound: int
+
+
+class LabelSummary(msgspec.Struct, frozen=True):
+    key: str
+    value: str
+    device_count: int
+    outcome_counts: dict[str, int]
+
+
+class ReturnPoint(msgspec.Struct, frozen=True):
+    version: int
+    unix_time: float
+    evaluated_return: float
+
+
+class Dashboard(msgspec.Struct, frozen=True):
+    status: ClusterStatus
+    round_wall_seconds: float
+    time_scale: float
+    version_lag_limit: int
+    thermostat_return: float | None
+    returns: list[ReturnPoint]
+    rounds: list[RoundSummary]
+    labels: list[LabelSummary]
+    """Over `rounds`."""
+    request_counts: dict[str, int]
+    """By result, over all gateway workers since each started."""

@@ -1,0 +1,192 @@
+"""Read-only queries about the log, its versions and its audit trail."""
+
+import contextlib
+import datetime
+from collections import Counter
+from collections.abc import Iterator
+from itertools import islice
+
+import msgspec
+
+from fleetgrad.coordinator import entries
+from fleetgrad.coordinator.entries import Entry, Rollback, Round, decode_entry, hash_entry
+from fleetgrad.coordinator.genesis import read_job
+from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
+from fleetgrad.errors import InputError
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.update_codec import encode_update
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.server.admin import api, documents
+from fleetgrad.storage.archive import Archive
+
+GENESIS_INDEX = 1
+_MAX_PAGE_BYTES = 4 << 20
+_NAMES_PER_DESCRIPTION = 3
+
+
+def format_time(unix_time: float) -> str:
+    return f"{datetime.datetime.fromtimestamp(unix_time, datetime.UTC):%Y-%m-%dT%H:%M:%SZ}"
+
+
+def format_outcome(code: int) -> str:
+    return OutcomeCode(code).name.lower()
+
+
+def encode_json_parameter(values: list[int]) -> str:
+    """Return `values` as the argument of SQLite's `json_each`."""
+    return msgspec.json.encode(values).decode()
+
+
+def read_entry(archive: Archive, index: int) -> Entry:
+    return next(archive.iterate_entries(index, index))
+
+
+def _read_names(archive: Archive, agent_indexes: list[int]) -> dict[int, str]:
+    statement = "SELECT agent_index, name FROM json_each(?) CROSS JOIN agents ON agent_index = value"
+    return dict(archive.connection.execute(statement, (encode_json_parameter(agent_indexes),)))
+
+
+def _find_version_index(archive: Archive, version: int) -> int:
+    if version == 0:
+        return GENESIS_INDEX
+    rows = archive.connection.execute("SELECT entry_index FROM versions WHERE version = ?", (version,))
+    for (index,) in rows.fetchall():
+        return int(index)
+    raise InputError(f"version={version} does not exist; the latest is {archive.state.version}")
+
+
+def get_version_unix_time(archive: Archive, version: int) -> float:
+    return read_entry(archive, _find_version_index(archive, version)).unix_time
+
+
+def get_commit_unix_time(archive: Archive) -> float:
+    """Return when the latest version was committed."""
+    return get_version_unix_time(archive, archive.state.version)
+
+
+def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:
+    spec = archive.state.spec
+    update = encode_update(dict(sorted(archive.get_coefficients(version).blocks.items())))
+    return documents.PolicyDocument(version, spec.block_size, spec.block_count, update)
+
+
+def read_entry_page(archive: Archive, first_index: int, max_count: int) -> list[bytes]:
+    page, byte_count = [], 0
+    statement = "SELECT data FROM entries WHERE entry_index >= ? ORDER BY entry_index LIMIT ?"
+    with contextlib.closing(archive.connection.execute(statement, (first_index, max_count))) as rows:
+        for (data,) in rows:
+            page.append(data)
+            byte_count += len(data)
+            if byte_count >= _MAX_PAGE_BYTES:
+                break
+    return page
+
+
+def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSummary:
+    body, step = entry.body, entry.step
+    origin, counts = "genesis", Counter[int]()
+    if isinstance(body, Round):
+        origin = f"round {body.round_index}"
+        counts.update(decode_manifest_table(body.manifest)["code"].tolist())
+    elif isinstance(body, Rollback):
+        origin = f"rollback to {body.source_version}"
+    return documents.VersionSummary(
+        version=step.version if step else 0,
+        time=format_time(entry.unix_time),
+        origin=origin,
+        applied_count=counts[OutcomeCode.APPLIED],
+        filtered_count=counts[OutcomeCode.FILTERED],
+        stale_count=counts[OutcomeCode.STALE],
+        policy_digest=(
+            step.policy_digest if step else Coefficients(archive.state.spec.block_size).digest
+        ).hex(),
+    )
+
+
+def _list_versions(archive: Archive, max_version: int, max_count: int) -> list[documents.VersionSummary]:
+    statement = "SELECT entry_index FROM versions WHERE version <= ? ORDER BY version DESC LIMIT ?"
+    indexes = [index for (index,) in archive.connection.execute(statement, (max_version, max_count))]
+    return [
+        _summarize_version(archive, read_entry(archive, i)) for i in [*indexes, GENESIS_INDEX][:max_count]
+    ]
+
+
+def _get_version(archive: Archive, version: int) -> documents.VersionDetails:
+    [data] = archive.read_entries(_find_version_index(archive, version), 1)
+    entry = decode_entry(data)
+    body = entry.body if isinstance(entry.body, Round) else None
+    records = decode_manifest(body.manifest) if body else []
+    names = _read_names(archive, [record.agent_index for record in records])
+    return documents.VersionDetails(
+        **msgspec.structs.asdict(_summarize_version(archive, entry)),
+        entry_index=entry.index,
+        entry_hash=hash_entry(data).hex(),
+        adversary_bound=body.adversary_bound if body else None,
+        diagnostics=body.diagnostics if body else {},
+        submissions=[
+            documents.SubmissionRecord(
+                names[r.agent_index], r.sequence, r.base_version, format_outcome(r.code), r.digest.hex()
+            )
+            for r in records
+        ],
+    )
+
+
+def iterate_admin_indexes(archive: Archive, max_index: int) -> Iterator[int]:
+    """Yield, in descending order, the indexes that no round has. This reads no entry."""
+    statement = "SELECT entry_index FROM rounds WHERE entry_index <= ? ORDER BY round_index DESC"
+    index = min(max_index, archive.head_index)
+    with contextlib.closing(archive.connection.execute(statement, (index,))) as rows:
+        for (round_entry_index,) in rows:
+            yield from range(index, round_entry_index, -1)
+            index = round_entry_index - 1
+    yield from range(index, 0, -1)
+
+
+def _describe_devices(device_count: int, first_names: list[str]) -> str:
+    remainder = f" and {device_count - len(first_names)} more" if device_count > len(first_names) else ""
+    return ", ".join(first_names) + remainder
+
+
+def _describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
+    match entry.body:
+        case entries.Enrolment(devices=devices):
+            names = [device.name for device in devices[:_NAMES_PER_DESCRIPTION]]
+            action, details = "enrol", [_describe_devices(len(devices), names)]
+        case entries.Revocation(agent_indexes=indexes, reason=reason):
+            names = list(_read_names(archive, indexes[:_NAMES_PER_DESCRIPTION]).values())
+            action, details = "revoke", [_describe_devices(len(indexes), names), reason]
+        case entries.OperatorPause(reason=reason):
+            action, details = "pause" if reason else "resume", [reason]
+        case entries.Rollback(source_version=source_version, step=step, reason=reason):
+            action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
+        case entries.Reconfiguration(config=config):
+            action, details = "configure", [f"{k}={v}" for k, v in msgspec.structs.asdict(config).items()]
+        case _:
+            action, details = "create", [f"{archive.state.spec.parameter_count} parameters"]
+    return documents.AdminEntry(
+        entry.index, format_time(entry.unix_time), action, "; ".join(filter(None, details))
+    )
+
+
+def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
+    def resolve_version(version: int | None) -> int:
+        return archive.state.version if version is None else version
+
+    match query:
+        case api.GetHeadIndex():
+            return archive.head_index
+        case api.GetJob():
+            return read_job(archive), archive.state.spec
+        case api.GetPolicy():
+            return _get_policy(archive, resolve_version(query.version))
+        case api.ReadEntries():
+            return read_entry_page(archive, query.first_index, query.max_count)
+        case api.ListVersions():
+            return _list_versions(archive, resolve_version(query.max_version), query.max_count)
+        case api.GetVersion():
+            return _get_version(archive, resolve_version(query.version))
+        case api.ListAdminEntries():
+            max_index = archive.head_index if query.max_index is None else query.max_index
+            indexes = list(islice(iterate_admin_indexes(archive, max_index), query.max_count))
+            return [_describe_entry(archive, read_entry(archive, index)) for index in indexes]

@@ -1,0 +1,159 @@
+"""The Prometheus metrics of one replica. `docs/monitoring.md` describes each."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.admin.round_statistics import StatisticsSnapshot
+from fleetgrad.server.admin.status import get_pause_reason
+from fleetgrad.server.gateway.peer_api import GatewayStatus
+from fleetgrad.server.round_clock import get_round_wall_seconds
+
+OUTCOMES = ("applied", "filtered", "stale", "superseded")
+
+Samples = Iterable[tuple[Iterable[str], float]]
+
+
+def _create_family(
+    family_type: type[CounterMetricFamily | GaugeMetricFamily],
+    name: str,
+    description: str,
+    label_names: list[str],
+    samples: Samples,
+) -> Metric:
+    family = family_type(f"fleetgrad_{name}", description, labels=label_names)
+    for label_values, value in samples:
+        family.add_metric(list(label_values), value)
+    return family
+
+
+def _create_gauge(name: str, description: str, value: float | None) -> Metric:
+    """A value of None leaves the gauge without a sample."""
+    return _create_family(GaugeMetricFamily, name, description, [], [] if value is None else [([], value)])
+
+
+@dataclass(frozen=True)
+class ReplicaMetrics(Collector):
+    state: State
+    statistics: StatisticsSnapshot
+    workers: list[GatewayStatus | None]
+    has_quorum: bool
+    is_leader: bool
+    archive_lag_entries: int | None
+    commit_age_seconds: float
+    round_overdue_seconds: float
+    enrolled_count: int
+    revoked_count: int
+    evaluated_return: float | None
+    thermostat_return: float | None
+    archive_bytes: int
+    disk_free_bytes: int
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._collect_replica()
+        yield from self._collect_gateway()
+        yield from self._collect_training()
+        yield from self._collect_outcomes()
+
+    def _collect_replica(self) -> Iterator[Metric]:
+        is_ready = all(worker and not worker.refusal_reason for worker in self.workers)
+        yield _create_gauge("has_quorum", "1 if a majority confirmed the head.", self.has_quorum)
+        yield _create_gauge("ready", "1 if every gateway worker serves agents.", is_ready)
+        yield _create_gauge("is_leader", "1 if this replica's learner is elected.", self.is_leader)
+        yield _create_gauge(
+            "archive_lag_entries", "Confirmed entries that the archive lacks.", self.archive_lag_entries
+        )
+        yield _create_gauge("archive_bytes", "Size of the archive file.", self.archive_bytes)
+        yield _create_gauge("disk_free_bytes", "Free space in the data directory.", self.disk_free_bytes)
+
+    def _collect_gateway(self) -> Iterator[Metric]:
+        workers = {str(index): worker for index, worker in enumerate(self.workers) if worker}
+        yield _create_gauge(
+            "pending_agents",
+            "Agents with a submission that waits for its slot on this replica.",
+            sum(worker.pending_agent_count for worker in workers.values()),
+        )
+        yield _create_family(
+            CounterMetricFamily,
+            "requests",
+            "Agent requests by result.",
+            ["worker", "result"],
+            [((i, result), count) for i, w in workers.items() for result, count in w.request_counts.items()],
+        )
+        yield _create_family(
+            CounterMetricFamily,
+            "agent_bytes",
+            "Bytes of sealed messages, without transport headers.",
+            ["worker", "direction"],
+            [((index, "received"), worker.bytes_received) for index, worker in workers.items()]
+            + [((index, "sent"), worker.bytes_sent) for index, worker in workers.items()],
+        )
+
+    def _collect_training(self) -> Iterator[Metric]:
+        state = self.state
+        pause_cause = get_pause_reason(state).partition(":")[0]
+        yield _create_gauge("version", "The latest version in the archive.", state.version)
+        yield _create_gauge("commit_age_seconds", "Age of the latest version.", self.commit_age_seconds)
+        yield _create_gauge("round_seconds", "Configured length of a round.", get_round_wall_seconds(state))
+        yield _create_gauge(
+            "round_overdue_seconds", "Time since the open round was due.", self.round_overdue_seconds
+        )
+        yield _create_family(
+            GaugeMetricFamily,
+            "paused",
+            "1 while commits are paused, by cause.",
+            ["cause"],
+            [([pause_cause], 1)] if pause_cause else [],
+        )
+        yield _create_gauge("enrolled_agents", "Enrolled devices, with revoked ones.", self.enrolled_count)
+        yield _create_gauge("revoked_agents", "Revoked devices.", self.revoked_count)
+        yield _create_gauge(
+            "active_agents", "Agents that submitted in the last two windows.", state.active_count
+        )
+        yield _create_gauge("evaluated_return", "Mean return on held-out episodes.", self.evaluated_return)
+        yield _create_gauge(
+            "thermostat_return", "The thermostat on the same episodes.", self.thermostat_return
+        )
+
+    def _collect_outcomes(self) -> Iterator[Metric]:
+        statistics = self.statistics
+        yield _create_family(
+            CounterMetricFamily,
+            "submissions",
+            "Decided submissions of the whole cluster by outcome.",
+            ["outcome"],
+            [([outcome], statistics.outcome_totals[outcome]) for outcome in OUTCOMES],
+        )
+        yield _create_family(
+            CounterMetricFamily,
+            "label_submissions",
+            "Decided submissions of the whole cluster by device label and outcome.",
+            ["label", "value", "outcome"],
+            [
+                (
+                    (label.key, label.value, outcome),
+                    statistics.label_outcome_totals[(label.key, label.value), outcome],
+                )
+                for label in statistics.labels
+                for outcome in OUTCOMES
+            ],
+        )
+        applied_count = sum(summary.outcome_counts.get("applied", 0) for summary in statistics.rounds)
+        decided_count = sum(sum(summary.outcome_counts.values()) for summary in statistics.rounds)
+        yield _create_gauge(
+            "acceptance_ratio",
+            "Share of the decided submissions of recent rounds that was applied.",
+            applied_count / decided_count if decided_count else None,
+        )
+        steps = [summary for summary in statistics.rounds if summary.version]
+        yield _create_gauge(
+            "median_version_lag",
+            "Median lag of the submissions in the latest step.",
+            steps[-1].median_version_lag if steps else None,
+        )
+        yield _create_gauge(
+            "version_lag_limit", "Configured max_version_lag.", self.state.config.max_version_lag
+        )

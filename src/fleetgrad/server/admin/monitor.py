@@ -1,0 +1,136 @@
+"""Everything that observes a replica: status, dashboard data, health endpoints and metrics."""
+
+import asyncio
+import contextlib
+import math
+import shutil
+import time
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+from prometheus_client import generate_latest
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.admin.device_queries import count_devices
+from fleetgrad.server.admin.documents import ClusterStatus, Dashboard
+from fleetgrad.server.admin.log_queries import get_commit_unix_time
+from fleetgrad.server.admin.metrics import ReplicaMetrics
+from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.returns import ReturnEvaluator
+from fleetgrad.server.admin.round_statistics import RoundStatistics, StatisticsSnapshot
+from fleetgrad.server.admin.status import StatusCollector, summarize_workers
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.storage.commit_log import CommitLog, EtcdError
+
+_CACHE_SECONDS = 0.5
+"""The public endpoints need no credentials, so their callers must not decide how often work is done."""
+_METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+class _CachedResponse:
+    def __init__(
+        self, create_response: Callable[[], Awaitable[tuple[int, bytes]]], content_type: str
+    ) -> None:
+        self._create_response = create_response
+        self._headers = {"Content-Type": content_type}
+        self._lock = asyncio.Lock()
+        self._expiry_time = -math.inf
+        self._status, self._body = 503, b""
+
+    async def serve_request(self, request: web.Request) -> web.Response:
+        async with self._lock:
+            if time.monotonic() > self._expiry_time:
+                self._status, self._body = await self._create_response()
+                self._expiry_time = time.monotonic() + _CACHE_SECONDS
+        return web.Response(status=self._status, body=self._body, headers=self._headers)
+
+
+async def _serve_health(request: web.Request) -> web.Response:
+    return web.Response(text="alive\n")
+
+
+class Monitor:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        follower: ArchiveFollower,
+        reader: ArchiveReader,
+        log: CommitLog,
+        collector: StatusCollector,
+    ) -> None:
+        self._config = config
+        self._follower = follower
+        self._reader = reader
+        self._log = log
+        self._collector = collector
+        self._evaluator = ReturnEvaluator(config.archive_path)
+        self._statistics = RoundStatistics()
+        self._statistics_lock = asyncio.Lock()
+
+    def list_public_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/healthz", _serve_health),
+            web.get("/readyz", _CachedResponse(self._check_readiness, "text/plain").serve_request),
+            web.get("/metrics", _CachedResponse(self._render_metrics, _METRICS_CONTENT_TYPE).serve_request),
+        ]
+
+    async def collect_status(self, has_quorum: bool) -> ClusterStatus:
+        return await self._collector.collect_status(self._follower.state, has_quorum)
+
+    async def _update_statistics(self) -> StatisticsSnapshot:
+        async with self._statistics_lock:
+            return await self._reader.run_query(self._statistics.update_snapshot)
+
+    async def collect_dashboard(self, has_quorum: bool) -> Dashboard:
+        self._evaluator.request_evaluation(includes_history=True)
+        status, request_counts, statistics = await asyncio.gather(
+            self.collect_status(has_quorum), self._collector.count_requests(), self._update_statistics()
+        )
+        state = self._follower.state
+        return Dashboard(
+            status=status,
+            round_wall_seconds=get_round_wall_seconds(state),
+            time_scale=state.config.time_scale,
+            version_lag_limit=state.config.max_version_lag,
+            thermostat_return=self._evaluator.thermostat_return,
+            returns=self._evaluator.points,
+            rounds=statistics.rounds,
+            labels=statistics.labels,
+            request_counts=request_counts,
+        )
+
+    async def _check_readiness(self) -> tuple[int, bytes]:
+        state = summarize_workers(await self._collector.fetch_workers(self._config.address))
+        return 200 if state == "serving" else 503, f"{state}\n".encode()
+
+    async def _render_metrics(self) -> tuple[int, bytes]:
+        self._evaluator.request_evaluation(includes_history=False)
+        head_index = None
+        with contextlib.suppress(EtcdError):
+            head_index = await self._log.confirm_head()
+        workers, leader, statistics, device_counts, commit_unix_time = await asyncio.gather(
+            self._collector.fetch_workers(self._config.address),
+            self._collector.fetch_leader_name(),
+            self._update_statistics(),
+            self._reader.run_query(count_devices),
+            self._reader.run_query(get_commit_unix_time),
+        )
+        state, points = self._follower.state, self._evaluator.points
+        metrics = ReplicaMetrics(
+            state=state,
+            statistics=statistics,
+            workers=workers,
+            has_quorum=head_index is not None,
+            is_leader=head_index is not None and leader == self._config.name,
+            archive_lag_entries=None if head_index is None else max(head_index - state.head_index, 0),
+            commit_age_seconds=max(time.time() - commit_unix_time, 0.0),
+            round_overdue_seconds=max(time.monotonic() - self._follower.clock.close_time, 0.0),
+            enrolled_count=device_counts[0],
+            revoked_count=device_counts[1],
+            evaluated_return=points[-1].evaluated_return if points else None,
+            thermostat_return=self._evaluator.thermostat_return,
+            archive_bytes=self._config.archive_path.stat().st_size,
+            disk_free_bytes=shutil.disk_usage(self._config.data_path).free,
+        )
+        return 200, generate_latest(metrics)

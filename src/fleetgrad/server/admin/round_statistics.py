@@ -1,0 +1,135 @@
+"""Outcomes of recent rounds, in total and by device label. They are computed on demand, from the log."""
+
+import time
+from collections import Counter, deque
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.coordinator.entries import Entry, Round, decode_entry
+from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.server.admin.documents import LabelSummary, RoundSummary
+from fleetgrad.server.admin.log_queries import encode_json_parameter, format_outcome
+from fleetgrad.storage.archive import Archive
+
+RECENT_ROUND_COUNT = 120
+MIN_DEVICES_PER_LABEL = 5
+"""A rarer label, such as a serial number, would identify single devices in the metrics."""
+MAX_REPORTED_LABEL_COUNT = 100
+_MAX_RECORDS_PER_UPDATE = 200_000
+_CENSUS_DUTY_CYCLE = 0.02
+
+Label = tuple[str, str]
+LabelOutcomes = Counter[tuple[Label, str]]
+
+
+class StatisticsSnapshot(NamedTuple):
+    rounds: list[RoundSummary]
+    labels: list[LabelSummary]
+    """Over `rounds`."""
+    outcome_totals: Counter[str]
+    label_outcome_totals: LabelOutcomes
+
+
+class RoundStatistics:
+    """Not thread-safe: the caller serializes `update_snapshot`."""
+
+    def __init__(self) -> None:
+        self._recent: deque[tuple[RoundSummary, LabelOutcomes]] = deque(maxlen=RECENT_ROUND_COUNT)
+        self._outcome_totals: Counter[str] = Counter()
+        self._label_outcome_totals: LabelOutcomes = Counter()
+        self._device_counts: dict[Label, int] = {}
+        self._census_entry_count = -1
+        self._next_census_time = 0.0
+
+    def _update_census(self, archive: Archive) -> None:
+        """Choose the labels to report. This scans all devices, so it runs only after an admin entry."""
+        admin_entry_count = archive.head_index - archive.state.round_index
+        start_time = time.monotonic()
+        if admin_entry_count == self._census_entry_count or start_time < self._next_census_time:
+            return
+        rows = archive.connection.execute(
+            "SELECT key, value, sum(device_count) AS total "
+            "FROM (SELECT labels_json, count(*) AS device_count FROM agents GROUP BY 1), "
+            "json_each(labels_json) "
+            "GROUP BY key, value HAVING total >= ? ORDER BY total DESC, key, value LIMIT ?",
+            (MIN_DEVICES_PER_LABEL, MAX_REPORTED_LABEL_COUNT),
+        )
+        self._device_counts = {(key, value): total for key, value, total in rows}
+        self._census_entry_count = admin_entry_count
+        self._next_census_time = start_time + (time.monotonic() - start_time) / _CENSUS_DUTY_CYCLE
+
+    def _summarize_round(self, archive: Archive, entry: Entry) -> tuple[RoundSummary, LabelOutcomes]:
+        body = entry.body
+        assert isinstance(body, Round)
+        table = decode_manifest_table(body.manifest)
+        outcome_counts: dict[str, int] = {}
+        label_outcomes: LabelOutcomes = Counter()
+        for code in np.unique(table["code"]).tolist():
+            agent_indexes = table["agent_index"][table["code"] == code].tolist()
+            outcome = format_outcome(code)
+            outcome_counts[outcome] = len(agent_indexes)
+            rows = archive.connection.execute(
+                "SELECT label.key, label.value, count(*) FROM json_each(?) AS record CROSS JOIN agents "
+                "ON agent_index = record.value, json_each(labels_json) AS label GROUP BY 1, 2",
+                (encode_json_parameter(agent_indexes),),
+            )
+            for key, value, count in rows.fetchall():
+                if (key, value) in self._device_counts:
+                    label_outcomes[(key, value), outcome] = count
+        version = body.step.version if body.step else None
+        base_versions = table["base_version"][table["code"] == OutcomeCode.APPLIED].tolist()
+        lags = sorted(version - 1 - base_version for base_version in base_versions) if version else []
+        summary = RoundSummary(
+            round_index=body.round_index,
+            unix_time=entry.unix_time,
+            version=version,
+            pause_reason=body.pause_reason,
+            outcome_counts=outcome_counts,
+            median_version_lag=lags[len(lags) // 2] if lags else None,
+            max_version_lag=lags[-1] if lags else None,
+            adversary_bound=body.adversary_bound,
+        )
+        return summary, label_outcomes
+
+    def _add_new_rounds(self, archive: Archive) -> None:
+        """After a long time without a call, only the newest rounds are added."""
+        rows = archive.connection.execute(
+            "SELECT data FROM rounds JOIN entries USING (entry_index) WHERE round_index > ? "
+            "ORDER BY round_index DESC LIMIT ?",
+            (self._recent[-1][0].round_index if self._recent else -1, RECENT_ROUND_COUNT),
+        )
+        new_rounds, record_count = [], 0
+        for (data,) in rows.fetchall():
+            if record_count < _MAX_RECORDS_PER_UPDATE:
+                new_rounds.append(self._summarize_round(archive, decode_entry(data)))
+                record_count += sum(new_rounds[-1][0].outcome_counts.values())
+        if (
+            new_rounds
+            and self._recent
+            and new_rounds[-1][0].round_index > self._recent[-1][0].round_index + 1
+        ):
+            self._recent.clear()
+        for summary, label_outcomes in reversed(new_rounds):
+            self._recent.append((summary, label_outcomes))
+            self._outcome_totals.update(summary.outcome_counts)
+            self._label_outcome_totals.update(label_outcomes)
+
+    def update_snapshot(self, archive: Archive) -> StatisticsSnapshot:
+        self._update_census(archive)
+        self._add_new_rounds(archive)
+        counts_by_label: dict[Label, Counter[str]] = {label: Counter() for label in self._device_counts}
+        for _, label_outcomes in self._recent:
+            for (label, outcome), count in label_outcomes.items():
+                if label in counts_by_label:
+                    counts_by_label[label][outcome] += count
+        return StatisticsSnapshot(
+            [summary for summary, _ in self._recent],
+            [
+                LabelSummary(*label, self._device_counts[label], dict(counts))
+                for label, counts in sorted(counts_by_label.items())
+            ],
+            self._outcome_totals.copy(),
+            self._label_outcome_totals.copy(),
+        )

@@ -1,0 +1,73 @@
+"""Sending admin requests over mutual TLS, with failover between replicas."""
+
+import contextlib
+import http.client
+import time
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+
+from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress
+from fleetgrad.errors import InputError
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.api import UnavailableError
+from fleetgrad.server.cluster.tls import create_client_context
+
+Document = TypeVar("Document")
+
+_CONNECT_TIMEOUT_SECONDS = 1.0
+_RESPONSE_TIMEOUT_SECONDS = 15.0
+_RETRY_INTERVAL_SECONDS = 0.1
+
+
+class AdminTransport:
+    """Opens a connection per request: a frozen replica then fails the handshake, whose timeout is short."""
+
+    def __init__(
+        self, config: AdministratorConfig, replicas: Sequence[ReplicaAddress], timeout_seconds: float
+    ) -> None:
+        self._ssl_context = create_client_context(config)
+        self._replicas = replicas
+        self._timeout_seconds = timeout_seconds
+        self._replica_index = 0
+
+    def _post_request(self, replica: ReplicaAddress, body: bytes) -> bytes:
+        connection = http.client.HTTPSConnection(
+            replica.host, replica.admin_port, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._ssl_context
+        )
+        try:
+            with contextlib.closing(connection):
+                connection.connect()
+                connection.sock.settimeout(_RESPONSE_TIMEOUT_SECONDS)
+                connection.request("POST", api.ADMIN_PATH, body)
+                response = connection.getresponse()
+                content = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            raise UnavailableError(f"{type(error).__name__}: {error}") from error
+        if response.status != 200:
+            error_type = InputError if response.status < 500 else UnavailableError
+            raise error_type(content.decode(errors="replace"))
+        return content
+
+    def send_request(
+        self, request: api.Request, schema: type[Document], timeout_seconds: float | None = None
+    ) -> Document:
+        """Try every replica at least once, starting with the one that answered last."""
+        body = msgspec.msgpack.encode(request)
+        replicas = self._replicas
+        deadline = time.monotonic() + (self._timeout_seconds if timeout_seconds is None else timeout_seconds)
+        failures: dict[str, str] = {}
+        while not failures or time.monotonic() < deadline:
+            time.sleep(_RETRY_INTERVAL_SECONDS if failures else 0)
+            first_index = self._replica_index
+            for index in [*range(first_index, len(replicas)), *range(first_index)]:
+                try:
+                    content = self._post_request(replicas[index], body)
+                except UnavailableError as error:
+                    failures[replicas[index].name] = str(error)
+                else:
+                    self._replica_index = index
+                    return msgspec.msgpack.decode(content, type=schema)
+        causes = "; ".join(f"{name}: {cause}" for name, cause in failures.items())
+        raise UnavailableError(f"no replica served {type(request).__name__} ({causes})")

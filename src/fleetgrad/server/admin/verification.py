@@ -1,0 +1,86 @@
+"""Verifying a copy of the log from its first entry, in constant memory."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from fleetgrad.coordinator.entries import ChainError, decode_entry, hash_entry
+from fleetgrad.coordinator.state import State, apply_entry
+from fleetgrad.errors import InputError
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.update_codec import decode_update
+from fleetgrad.server.admin_client import AdminClient, UnavailableError
+
+_REPLICA_TIMEOUT_SECONDS = 5.0
+
+
+class LogSummary(msgspec.Struct, frozen=True):
+    head_index: int
+    head_hash: str
+    version: int
+    version_count: int
+
+
+class ReplicaVerification(msgspec.Struct, frozen=True):
+    name: str
+    problem: str
+    """Empty if the replica's archive holds the verified log."""
+
+
+class VerificationReport(msgspec.Struct, frozen=True):
+    is_valid: bool
+    log: LogSummary | None
+    replicas: list[ReplicaVerification]
+
+
+def verify_log(pages: Iterable[list[bytes]], checks_policies: bool = True) -> LogSummary:
+    """Replay the hash chain and the state machine, and rebuild each version's weights against its digest.
+
+    Raises:
+        ChainError: It names the first invalid entry.
+    """
+    state: State | None = None
+    coefficients: Coefficients | None = None
+    version_count = 0
+    for page in pages:
+        for data in page:
+            index = state.head_index + 1 if state else 1
+            try:
+                entry = decode_entry(data)
+                state = apply_entry(state, entry, hash_entry(data))
+                version_count += entry.step is not None
+                if entry.step and checks_policies:
+                    deltas = decode_update(entry.step.update, state.spec.block_size, state.spec.block_count)
+                    coefficients = (coefficients or Coefficients(state.spec.block_size)).add_deltas(deltas)
+                    if coefficients.digest != entry.step.policy_digest:
+                        raise ChainError(f"the weights of version={state.version} do not match policy_digest")
+            except (ChainError, ValueError) as error:
+                raise ChainError(f"verification failed at index={index}: {error}") from error
+    if state is None:
+        raise ChainError("the log has no entries")
+    return LogSummary(state.head_index, state.head_hash.hex(), state.version, version_count)
+
+
+def verify_replicas(directory: Path) -> VerificationReport:
+    """Verify every replica's archive up to the current head.
+
+    Equal head hashes imply equal entries, so the weights are rebuilt for one archive only.
+    """
+    cluster_client = AdminClient(directory)
+    head_index = cluster_client.get_head_index()
+    verified_log: LogSummary | None = None
+    results = []
+    for replica in cluster_client.replicas:
+        pages = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, replica.name).iterate_entry_pages(
+            1, head_index
+        )
+        try:
+            log = verify_log(pages, checks_policies=verified_log is None)
+        except (ChainError, InputError, UnavailableError) as error:
+            results.append(ReplicaVerification(replica.name, str(error)))
+            continue
+        verified_log = verified_log or log
+        problem = f"head_hash={log.head_hash} differs from {verified_log.head_hash}"
+        results.append(ReplicaVerification(replica.name, "" if log == verified_log else problem))
+    return VerificationReport(not any(result.problem for result in results), verified_log, results)
