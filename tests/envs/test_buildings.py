@@ -103,7 +103,8 @@ def test_simulator_covers_the_observations_of_the_fleet_unless_narrowed():
     excess = np.abs(fleet - np.clip(fleet, simulator.min(axis=(0, 1)), simulator.max(axis=(0, 1))))
     assert np.percentile(excess, 99, axis=(0, 1)).max() < 0.5
     narrow_task = create_task(EnvironmentConfig(simulator=SimulatorConfig(diversity=0)))
-    assert not np.ptp(run_episodes("simulator", INDEXES, INDEXES, narrow_task)[0], axis=1).any()
+    narrow_problem = narrow_task.create_problem("simulator", INDEXES, INDEXES)
+    assert np.ptp(narrow_problem.compute_schedule_returns(np.zeros((24, 1)))) == 0
 
 
 def test_building_types_have_their_shares_and_the_simulator_lacks_the_unusual_ones():

@@ -6,6 +6,7 @@ from typing import Annotated, NamedTuple
 import typer
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.cli.admin_options import DEFAULT_CLUSTER_DIRECTORY, MAX_NUMBER, ClusterOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
@@ -18,10 +19,9 @@ from fleetgrad.reports.export import export_policy, read_exported_parameters
 
 application = create_application("Evaluate and export a version of a live cluster, or a weights file.")
 
-ClusterOption = Annotated[
-    Path | None, typer.Option("--cluster", envvar="FLEETGRAD_CLUSTER", help="The cluster's directory.")
+VersionOption = Annotated[
+    int | None, typer.Option(min=0, max=MAX_NUMBER, help="A committed version. Default: the latest.")
 ]
-VersionOption = Annotated[int | None, typer.Option(min=0, help="A committed version. Default: the latest.")]
 WeightsOption = Annotated[
     Path | None, typer.Option("--weights", help="A safetensors file, in place of a cluster.")
 ]
@@ -59,18 +59,18 @@ def _fetch_policy(cluster_directory: Path, version: int | None) -> _LoadedPolicy
 
 
 def _load_policy(
-    cluster_directory: Path | None, version: int | None, weights_path: Path | None, scenario_path: Path | None
+    cluster_directory: Path, version: int | None, weights_path: Path | None, scenario_path: Path | None
 ) -> _LoadedPolicy:
     if weights_path and scenario_path and version is None:
         return _read_policy(weights_path, scenario_path)
-    if cluster_directory and not weights_path and not scenario_path:
+    if not weights_path and not scenario_path:
         return _fetch_policy(cluster_directory, version)
     raise InputError("give either --cluster with an optional --version, or --weights with --scenario")
 
 
 @application.command("evaluate")
 def print_evaluation(
-    cluster_directory: ClusterOption = None,
+    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
     version: VersionOption = None,
     weights_path: WeightsOption = None,
     scenario_path: ScenarioOption = None,
@@ -94,7 +94,7 @@ def print_evaluation(
 @application.command("export")
 def write_export(
     output_path: Annotated[Path, typer.Argument(metavar="OUTPUT", help="A .safetensors or .onnx file.")],
-    cluster_directory: ClusterOption = None,
+    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
     version: VersionOption = None,
     weights_path: WeightsOption = None,
     scenario_path: ScenarioOption = None,

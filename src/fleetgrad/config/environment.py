@@ -33,7 +33,7 @@ class SimulatorConfig(Section, frozen=True):
     mismatch: Annotated[float, Meta(ge=0, le=2)] = 1.0
     """Scales every bias of the model. At 0 it has the fleet's distribution."""
     diversity: Annotated[float, Meta(ge=0, le=1)] = 1.0
-    """Scales the spread of buildings and days. At 0 the model is one building on one day."""
+    """Scales the spread of buildings and days. At 0 only the forecast errors vary."""
 
 
 class CalendarConfig(Section, frozen=True):
