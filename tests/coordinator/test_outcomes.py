@@ -161,3 +161,18 @@ def test_waiting_request_is_answered_at_commit():
     assert datagrams == []
     coordinator.close_round()
     assert client.open(datagrams)[0].outcomes == (Outcome(1, OutcomeCode.APPLIED, 1),)
+
+
+def test_request_that_awaits_confirmation_sees_a_later_key_rotation_or_revocation():
+    coordinator = Coordinator()
+    gateway, (rotated, revoked) = coordinator.gateways[0], coordinator.clients[:2]
+    replies = {client: [] for client in (rotated, revoked)}
+    for client, datagrams in replies.items():
+        gateway.receive(
+            client.seal(client.encode(submission=client.create_submission())), "", datagrams.extend, 0
+        )
+    coordinator.commit(Enrolment([Client(coordinator, "device-0", key_seed="new").device, revoked.device]))
+    coordinator.commit(Revocation([revoked.agent_index]))
+    gateway.answer(gateway.take_unconfirmed(), 0)
+    assert replies[rotated] == []
+    assert revoked.open(replies[revoked])[0].outcomes[0].code == OutcomeCode.REVOKED

@@ -33,8 +33,9 @@ def run_demo_command(
     scenario = create_demo_scenario(count_usable_cores(), seconds)
     fleet, console = scenario.fleet, Console(stderr=True, highlight=False)
     console.print(
-        f"{fleet.online_count:,} of {fleet.enrolled_count:,} controllers online, {fleet.adversary_count} of them "
-        f"faulty or colluding; the clock runs {scenario.coordinator.time_scale:g} times faster than real time"
+        f"{fleet.online_count:,} of {fleet.enrolled_count:,} controllers online, "
+        f"{fleet.adversary_count} of them faulty or colluding; "
+        f"the clock runs at {scenario.coordinator.time_scale:g} times real time"
     )
     with runs.show_progress(scenario, console) as report_progress:
         demo = run_demo(scenario, report_progress, console.print)

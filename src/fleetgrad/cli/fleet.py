@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fleetgrad.cli import runs
-from fleetgrad.cli.cluster import DEFAULT_DIRECTORY, DirectoryOption
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
 from fleetgrad.cli.output import JsonOption, create_application
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.live import run_live_fleet

@@ -183,7 +183,13 @@ class Gateway:
         return self.pending.list_candidates(lambda index: self._slots.has_slot(index, span), block_index)
 
     def _answer(self, exchange: Exchange, now: float) -> None:
-        request, session, state = exchange.request, exchange.session, self._committed.state
+        # The device may have been given a new key, or revoked, while the request waited.
+        session = self._sessions.get_session(exchange.session.agent_id)
+        if session.keys.request_key != exchange.session.keys.request_key:
+            self._drop(exchange.send, "dropped_unauthenticated")
+            return
+        exchange.session = session
+        request, state = exchange.request, self._committed.state
         submission = request.submission
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
             self._refuse(exchange, RefusalReason.CATCHING_UP)

@@ -20,6 +20,7 @@ class Session:
         "_counter_bitmap",
         "_refill_time",
         "_tokens",
+        "agent_id",
         "agent_index",
         "highest_counter",
         "is_revoked",
@@ -27,7 +28,8 @@ class Session:
         "next_refusal_time",
     )
 
-    def __init__(self, record: AgentRecord, keys: SessionKeys) -> None:
+    def __init__(self, agent_id: int, record: AgentRecord, keys: SessionKeys) -> None:
+        self.agent_id = agent_id
         self.agent_index = record.agent_index
         self.is_revoked = record.is_revoked
         self.keys = keys
@@ -84,7 +86,7 @@ class SessionCache:
         if record is None:
             raise EnvelopeError(f"agent_id={agent_id} is not enrolled")
         keys = SessionKeys.derive_for_server(self._public_key, self._private_key, record.public_key)
-        session = self._sessions[agent_id] = Session(record, keys)
+        session = self._sessions[agent_id] = Session(agent_id, record, keys)
         if len(self._sessions) > MAX_SESSIONS:
             self._sessions.popitem(last=False)
         return session

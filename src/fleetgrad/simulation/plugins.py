@@ -4,10 +4,22 @@ import inspect
 from collections.abc import Callable, Mapping
 from typing import Any, TypeVar
 
+import msgspec
+
 from fleetgrad.config.files import import_object
 from fleetgrad.errors import InputError
 
 Model = TypeVar("Model")
+
+
+def _check_options(
+    factory: Callable[..., object], arguments: tuple[Any, ...], options: Mapping[str, Any]
+) -> None:
+    signature = inspect.signature(factory)
+    signature.bind(*arguments, **options)
+    for name, parameter in signature.parameters.items():
+        if name in options and parameter.annotation in (bool, int, float, str):
+            msgspec.convert(options[name], parameter.annotation)
 
 
 def create_plugin(
@@ -25,7 +37,7 @@ def create_plugin(
         )
     factory: Callable[..., Model] = built_ins.get(name) or import_object(name)
     try:
-        inspect.signature(factory).bind(*arguments, **options)
-    except TypeError as error:
+        _check_options(factory, arguments, options)
+    except (TypeError, msgspec.ValidationError) as error:
         raise InputError(f"{field_name}={name!r} with options {dict(options)}: {error}") from error
     return factory(*arguments, **options)

@@ -1,0 +1,105 @@
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.errors import FleetgradError
+from fleetgrad.simulation.runner import simulate_scenario
+
+REPOSITORY = Path(__file__).parents[2]
+SMALL_NETWORK = [
+    "policy.hidden_sizes=[48, 48]",
+    "policy.block_count=16",
+    "fleet.enrolled_count=600",
+    "fleet.online_count=300",
+    "coordinator.min_window_rounds=3",
+    "evaluation.episode_count=300",
+]
+
+
+def simulate(*overrides, worker_count=1):
+    return simulate_scenario(load_scenario(None, [*SMALL_NETWORK, *overrides]), worker_count).report
+
+
+def run_command(*arguments, directory):
+    command = [sys.executable, "-m", "fleetgrad", "simulate", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, cwd=directory)
+
+
+def test_command_trains_under_attack_within_the_budget_and_saves_its_outputs(tmp_path):
+    options = [argument for override in SMALL_NETWORK for argument in ("--set", override)]
+    scenario_path = REPOSITORY / "scenarios" / "small.toml"
+    process = run_command(
+        scenario_path,
+        "--hours",
+        1,
+        "--workers",
+        2,
+        "--output-directory",
+        "run",
+        "--json",
+        *options,
+        directory=tmp_path,
+    )
+    report = json.loads(process.stdout)
+    assert report["returns_by_hour"][0] < report["thermostat_return"] < report["final_return"]
+    assert report["committed_versions"] > 60
+    assert 0 < report["mean_bytes_per_online_hour"] < report["max_bytes_in_any_hour"] <= 300_000
+    assert {path.name for path in (tmp_path / "run").iterdir()} == {
+        "report.json",
+        "report.png",
+        "policy.safetensors",
+    }
+
+
+def test_result_depends_on_the_seed_and_not_on_the_worker_count():
+    reports = [
+        simulate("hours=0.1", f"seed={seed}", worker_count=worker_count)
+        for seed, worker_count in [(1, 1), (1, 3), (2, 1)]
+    ]
+    first, second, third = (msgspec.structs.replace(report, wall_seconds=0) for report in reports)
+    assert first == second
+    assert first.committed_versions > 0
+    assert first.final_return != third.final_return
+
+
+def test_plugins_replace_the_link_and_availability_models(monkeypatch):
+    monkeypatch.syspath_prepend(REPOSITORY / "examples")
+    report = simulate(
+        "hours=0.5",
+        "fleet.attack=none",
+        "fleet.enrolled_count=300",
+        "fleet.link_model=fleet_models:TwoCarriers",
+        "fleet.availability_model=fleet_models:RegionalOutage",
+        "fleet.availability_options={start_hours=0.15, end_hours=0.35}",
+    )
+    version_by_minute = {round(60 * point.hours): point.version for point in report.curve}
+    assert report.paused_rounds["too_few_agents"] > 10
+    assert 0 < version_by_minute[15] == version_by_minute[20] < version_by_minute[30]
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_message"),
+    [
+        ("fleet.attack=alei", "fleet.attack='alei' is neither"),
+        ("fleet.link_model=missing.module:Links", "cannot import 'missing.module:Links'"),
+        ("fleet.link_options={max_delay=3}", "unexpected keyword argument 'max_delay'"),
+        ("fleet.link_options={loss_probability=2}", "loss_probability=2"),
+        ("fleet.link_options={jitter='high'}", "jitter"),
+        ("learning.algorithm=sgd", "sgd"),
+        ("policy.hidden_sizes=[3000, 3000]", "fit a datagram"),
+    ],
+)
+def test_invalid_scenario_gets_a_clear_error(override, expected_message):
+    with pytest.raises(FleetgradError, match=expected_message):
+        simulate("hours=0.01", override)
+
+
+def test_missing_scenario_file_is_an_error_without_a_traceback(tmp_path):
+    process = run_command("absent.toml", directory=tmp_path)
+    assert (process.returncode, process.stdout) == (1, "")
+    assert process.stderr.startswith("error: absent.toml")
