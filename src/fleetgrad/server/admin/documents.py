@@ -25,12 +25,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     """`serving`, `degraded` (some workers serve), `waiting`, `catching_up`, `no_quorum` or `unreachable`."""
     detail: str
     """What a recovering replica waits for."""
-    is_leader: bool
     lag_entries: int | None
     """How far its archive is behind, or None if its archiver did not answer."""
     pending_agent_count: int
-    bytes_received: int
-    bytes_sent: int
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -137,9 +134,19 @@ class ReturnPoint(msgspec.Struct, frozen=True):
     evaluated_return: float
 
 
+class WorkerTraffic(msgspec.Struct, frozen=True):
+    """Totals since the gateway worker started."""
+
+    name: str
+    bytes_received: int
+    bytes_sent: int
+    request_counts: dict[str, int]
+
+
 class Dashboard(msgspec.Struct, frozen=True):
     status: ClusterStatus
     round_wall_seconds: float
+    round_overdue_seconds: float
     time_scale: float
     version_lag_limit: int
     thermostat_return: float | None
@@ -147,5 +154,4 @@ class Dashboard(msgspec.Struct, frozen=True):
     rounds: list[RoundSummary]
     labels: list[LabelSummary]
     """Over `rounds`."""
-    request_counts: dict[str, int]
-    """By result, over all gateway workers since each started."""
+    traffic: list[WorkerTraffic]

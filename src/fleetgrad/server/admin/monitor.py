@@ -78,26 +78,30 @@ class Monitor:
     async def collect_status(self, has_quorum: bool) -> ClusterStatus:
         return await self._collector.collect_status(self._follower.state, has_quorum)
 
+    def _get_overdue_seconds(self) -> float:
+        return max(time.monotonic() - self._follower.clock.close_time, 0.0)
+
     async def _update_statistics(self) -> StatisticsSnapshot:
         async with self._statistics_lock:
             return await self._reader.run_query(self._statistics.update_snapshot)
 
     async def collect_dashboard(self, has_quorum: bool) -> Dashboard:
         self._evaluator.request_evaluation(includes_history=True)
-        status, request_counts, statistics = await asyncio.gather(
-            self.collect_status(has_quorum), self._collector.count_requests(), self._update_statistics()
+        status, traffic, statistics = await asyncio.gather(
+            self.collect_status(has_quorum), self._collector.collect_traffic(), self._update_statistics()
         )
         state = self._follower.state
         return Dashboard(
             status=status,
             round_wall_seconds=get_round_wall_seconds(state),
+            round_overdue_seconds=self._get_overdue_seconds(),
             time_scale=state.config.time_scale,
             version_lag_limit=state.config.max_version_lag,
             thermostat_return=self._evaluator.thermostat_return,
             returns=self._evaluator.points,
             rounds=statistics.rounds,
             labels=statistics.labels,
-            request_counts=request_counts,
+            traffic=traffic,
         )
 
     async def _check_readiness(self) -> tuple[int, bytes]:
@@ -125,7 +129,7 @@ class Monitor:
             is_leader=head_index is not None and leader == self._config.name,
             archive_lag_entries=None if head_index is None else max(head_index - state.head_index, 0),
             commit_age_seconds=max(time.time() - commit_unix_time, 0.0),
-            round_overdue_seconds=max(time.monotonic() - self._follower.clock.close_time, 0.0),
+            round_overdue_seconds=self._get_overdue_seconds(),
             enrolled_count=device_counts[0],
             revoked_count=device_counts[1],
             evaluated_return=points[-1].evaluated_return if points else None,

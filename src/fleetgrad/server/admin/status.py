@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from collections import Counter
 
 import aiohttp
 
@@ -59,7 +58,7 @@ class StatusCollector:
         return None
 
     async def _fetch_replica_status(
-        self, replica: ReplicaAddress, head_index: int, leader: str | None
+        self, replica: ReplicaAddress, head_index: int
     ) -> documents.ReplicaStatus:
         report_url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
         report, workers = await asyncio.gather(
@@ -72,11 +71,8 @@ class StatusCollector:
             name=replica.name,
             state=report.state.value if report and is_recovering else summarize_workers(workers),
             detail=report.detail if report else "",
-            is_leader=replica.name == leader,
             lag_entries=max(head_index - archive.head_index, 0) if archive else None,
             pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
-            bytes_received=sum(worker.bytes_received for worker in workers if worker),
-            bytes_sent=sum(worker.bytes_sent for worker in workers if worker),
         )
 
     async def collect_status(self, state: State, has_quorum: bool) -> documents.ClusterStatus:
@@ -95,14 +91,18 @@ class StatusCollector:
             revoked_count=revoked_count,
             active_count=state.active_count,
             replicas=await asyncio.gather(
-                *(self._fetch_replica_status(r, state.head_index, leader) for r in self._config.replicas)
+                *(self._fetch_replica_status(r, state.head_index) for r in self._config.replicas)
             ),
         )
 
-    async def count_requests(self) -> dict[str, int]:
-        """Return the totals of all reachable workers by result."""
-        counts: Counter[str] = Counter()
-        for workers in await asyncio.gather(*map(self.fetch_workers, self._config.replicas)):
-            for worker in filter(None, workers):
-                counts.update(worker.request_counts)
-        return dict(counts)
+    async def collect_traffic(self) -> list[documents.WorkerTraffic]:
+        replicas = self._config.replicas
+        worker_lists = await asyncio.gather(*map(self.fetch_workers, replicas))
+        return [
+            documents.WorkerTraffic(
+                f"{replica.name}/{index}", w.bytes_received, w.bytes_sent, w.request_counts
+            )
+            for replica, workers in zip(replicas, worker_lists, strict=True)
+            for index, w in enumerate(workers)
+            if w is not None
+        ]
