@@ -7,10 +7,11 @@ from typing import get_args
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.config.learning import PositiveInt
 from fleetgrad.learning.interface import GradientBatch
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.observer import FleetObserver, Goal, RoundView
-from fleetgrad.simulation.attacks.steering import Shape, check_choice, shape_rows
+from fleetgrad.simulation.attacks.steering import Shape, shape_rows
 from fleetgrad.simulation.attacks.timing import get_oldest_base_version
 
 _MAGNITUDE_RANGE = (0.5, 30.0)
@@ -68,12 +69,9 @@ class Adaptive(Attack):
     """
 
     goal: Goal = "reverse"
-    trial_count: int = 5
+    trial_count: PositiveInt = 5
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
     _plan: Plan = field(default_factory=Plan, init=False)
-
-    def __post_init__(self) -> None:
-        check_choice("goal", self.goal, Goal)
 
     def _execute_plan(self, view: RoundView, plan: Plan) -> tuple[FloatArray, IntArray]:
         context = view.context

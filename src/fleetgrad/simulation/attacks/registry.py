@@ -2,9 +2,12 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, get_type_hints
+
+import msgspec
 
 from fleetgrad.config.scenario import FleetConfig
+from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks import formulas, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckSensor
@@ -12,20 +15,11 @@ from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.steering import Steering
 from fleetgrad.simulation.plugins import create_plugin
 
-_create_drift = partial(Steering, goal="lower_action", shape="pinned", magnitude=2.5)
-
-
-def _wrap_drift(wrapper: Callable[..., Attack]) -> Callable[..., Attack]:
-    """Return a factory of `wrapper` around a new `drift` attack."""
-
-    def create_attack(**options: Any) -> Attack:
-        return create_plugin("fleet.attack", "wrapper", {"wrapper": wrapper}, options, _create_drift())
-
-    return create_attack
+_create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
 
 def _create_mixed() -> list[Attack]:
-    return [StuckSensor(), StaleFirmware(), Steering(shape="mimicry")]
+    return [StuckSensor(), StaleFirmware(), _create_reversal(shape="mimicry")]
 
 
 ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
@@ -42,23 +36,37 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "mimic": formulas.Mimic,
     "zeros": formulas.Zeros,
     "cancellation": formulas.Cancellation,
-    "pinned": Steering,
-    "shifted": partial(Steering, shape="shifted", magnitude=4.0),
-    "variance_mimicry": partial(Steering, shape="mimicry"),
-    "mirrored": partial(Steering, shape="mirrored", magnitude=1.0),
+    "pinned": _create_reversal,
+    "shifted": partial(_create_reversal, shape="shifted", magnitude=4.0),
+    "variance_mimicry": partial(_create_reversal, shape="mimicry"),
+    "mirrored": partial(_create_reversal, shape="mirrored", magnitude=1.0),
     "targeted": partial(Steering, goal="trigger"),
     "rewind": partial(Steering, goal="rewind"),
-    "drift": _create_drift,
+    "drift": Steering,
     "abstention": timing.Abstention,
-    "flood": _wrap_drift(timing.Flood),
-    "on_off": _wrap_drift(timing.OnOff),
-    "sleeper": _wrap_drift(timing.Sleeper),
-    "false_base_version": _wrap_drift(timing.FalseBaseVersion),
+    "flood": timing.Flood,
+    "on_off": timing.OnOff,
+    "sleeper": timing.Sleeper,
+    "false_base_version": timing.FalseBaseVersion,
     "adaptive": Adaptive,
 }
 
 
+def _check_option_types(attack: Attack, options: dict[str, Any]) -> None:
+    types = get_type_hints(type(attack), include_extras=True)
+    for name in options.keys() & types.keys():
+        try:
+            msgspec.convert(options[name], types[name])
+        except msgspec.ValidationError as error:
+            raise InputError(f"fleet.attack_options.{name}={options[name]!r}: {error}") from error
+
+
 def create_attacks(config: FleetConfig) -> Sequence[Attack]:
     """Return the attacks that the adversaries are divided among evenly. With none, every agent is honest."""
-    attacks = create_plugin("fleet.attack", config.attack, ATTACKS, config.attack_options)
-    return attacks if isinstance(attacks, Sequence) else [attacks]
+    created = create_plugin("fleet.attack", config.attack, ATTACKS, config.attack_options)
+    attacks = created if isinstance(created, Sequence) else [created]
+    for attack in attacks:
+        if not isinstance(attack, Attack):
+            raise InputError(f"fleet.attack={config.attack!r} created {attack!r}, expected an Attack")
+        _check_option_types(attack, config.attack_options)
+    return attacks

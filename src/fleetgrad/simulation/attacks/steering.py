@@ -1,12 +1,11 @@
 """Colluders that push in one harmful direction, with rows that resemble honest ones."""
 
 from dataclasses import dataclass, field
-from typing import Literal, get_args
+from typing import Literal
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.observer import FleetObserver, Goal, RoundView
 
@@ -44,21 +43,12 @@ def shape_rows(view: RoundView, direction: FloatArray, shape: Shape, magnitude: 
     return rows
 
 
-def check_choice(name: str, value: str, choices: object) -> None:
-    if value not in get_args(choices):
-        raise InputError(f"fleet.attack_options.{name}={value!r} is not one of {get_args(choices)}")
-
-
 @dataclass
 class Steering(Attack):
-    goal: Goal = "reverse"
+    goal: Goal = "lower_action"
     shape: Shape = "pinned"
-    magnitude: float = 3.0
+    magnitude: float = 2.5
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
-
-    def __post_init__(self) -> None:
-        check_choice("goal", self.goal, Goal)
-        check_choice("shape", self.shape, Shape)
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
         view = self._observer.observe_round(context)

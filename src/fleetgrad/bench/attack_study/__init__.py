@@ -1,0 +1,1 @@
+"""The matrix, figures and plots of `fleetgrad bench attacks`."""

@@ -1,0 +1,111 @@
+"""The plots of the attack benchmark. Each is drawn only if its runs exist."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from statistics import fmean
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from fleetgrad.bench.attack_study.matrix import BYTE_BUDGETS, DEFAULT_VARIANT, HONEST, Run
+from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
+from fleetgrad.simulation.report import Report
+
+_COLORS = {DEFAULT_VARIANT: "#0072B2", "unfiltered": "#D55E00", HONEST: "#009E73", "reference": "#7F7F7F"}
+_LOWEST_DRAWN_GAIN = -0.25
+
+
+def _create_figure(width: float, height: float, column_count: int = 1) -> tuple[Figure, list[Axes]]:
+    figure = Figure((width, height), dpi=130, layout="constrained")
+    all_axes = list(figure.subplots(1, column_count, squeeze=False)[0])
+    for axes in all_axes:
+        axes.spines[["top", "right"]].set_visible(False)
+    return figure, all_axes
+
+
+def _draw_curve(
+    axes: Axes, reports: Mapping[Run, Report], case: tuple[str, str], label: str, color: str
+) -> None:
+    """Draw the mean return over seeds, with its range."""
+    curves = [report.curve for run, report in reports.items() if run[:2] == case]
+    if curves:
+        hours = [point.hours for point in curves[0]]
+        returns = np.array([[point.mean_return for point in curve] for curve in curves])
+        axes.plot(hours, returns.mean(axis=0), color=color, label=label, linewidth=1.4)
+        axes.fill_between(hours, returns.min(axis=0), returns.max(axis=0), color=color, alpha=0.2, lw=0)
+
+
+def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, attack: str) -> None:
+    honest = next(report for run, report in reports.items() if run[:2] == (variant, HONEST))
+    _draw_curve(axes, reports, (variant, HONEST), "all honest", _COLORS[HONEST])
+    _draw_curve(axes, reports, (variant, attack), f"under {attack}", _COLORS[DEFAULT_VARIANT])
+    if variant == DEFAULT_VARIANT:
+        _draw_curve(
+            axes, reports, ("unfiltered", attack), f"unfiltered, under {attack}", _COLORS["unfiltered"]
+        )
+    for name, value in honest.baseline_returns.items():
+        axes.axhline(value, color=_COLORS["reference"], linestyle=":", linewidth=1)
+        axes.text(honest.fleet_hours, value, name, color=_COLORS["reference"], ha="right", va="top")
+    gain = abs(honest.final_return - honest.thermostat_return)
+    axes.set_ylim(honest.thermostat_return - 0.8 * gain, honest.final_return + 0.1 * gain)
+    axes.set(xlabel="Fleet hours", ylabel="Return on held-out episodes")
+    axes.legend(loc="lower right", framealpha=0.9)
+
+
+def _draw_gains(axes: Axes, results: list[CaseResult], attacks: list[str]) -> None:
+    for variant, marker in ((DEFAULT_VARIANT, "o"), ("unfiltered", "x")):
+        cases = [result for result in results if result.variant == variant and result.attack in attacks]
+        gains = [min(result.retained_gains) for result in cases]
+        indexes = [attacks.index(result.attack) for result in cases]
+        drawn_gains = np.maximum(gains, _LOWEST_DRAWN_GAIN)
+        axes.scatter(drawn_gains, indexes, s=18, marker=marker, color=_COLORS[variant], label=variant)
+        for gain, index in zip(gains, indexes, strict=True):
+            if gain < _LOWEST_DRAWN_GAIN:
+                axes.text(_LOWEST_DRAWN_GAIN + 0.03, index, f"{gain:.1f}", fontsize=7, va="center")
+    axes.axvline(0, color=_COLORS["reference"], linestyle=":", linewidth=1)
+    axes.axvline(0.95, color=_COLORS["reference"], linestyle="--", linewidth=1)
+    axes.set_yticks(range(len(attacks)), attacks, fontsize=8)
+    axes.set_ylim(len(attacks), -1)
+    axes.grid(axis="y", alpha=0.2)
+    axes.set_xlabel("Retained gain, worst seed (0: thermostat, dashed: 0.95)")
+    axes.legend(loc="lower center")
+
+
+def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
+    points: dict[float, list[tuple[float, float]]] = {}
+    budgets = {f"budget_{budget}": budget for budget in BYTE_BUDGETS}
+    for run, report in reports.items():
+        default = reports.get(Run(DEFAULT_VARIANT, HONEST, run.seed))
+        if run.variant in budgets and run.attack == HONEST and default:
+            point = (compute_gain(report.final_return, default), report.mean_bytes_per_online_hour)
+            points.setdefault(budgets[run.variant] / 1000, []).append(point)
+    gains = [fmean(gain for gain, _ in values) for values in points.values()]
+    axes.plot(list(points), gains, "o-", color=_COLORS[DEFAULT_VARIANT])
+    for (budget, values), gain in zip(points.items(), gains, strict=True):
+        label = f"{gain:.3f}\n{fmean(used for _, used in values) / 1000:.0f} KB/h used"
+        axes.annotate(label, (budget, gain), (6, -22), textcoords="offset points", fontsize=8)
+    axes.set_xscale("log")
+    axes.set_xticks(list(points), [f"{budget:.0f}" for budget in points])
+    axes.minorticks_off()
+    axes.margins(0.15)
+    axes.set(xlabel="Byte budget (KB in any hour)", ylabel="Gain relative to the default budget")
+
+
+def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], directory: Path) -> None:
+    attacked = sorted((r for r in results if r.attack != HONEST), key=lambda r: min(r.retained_gains))
+    if attacks := [result.attack for result in attacked if result.variant == DEFAULT_VARIANT]:
+        figure, (learning_axes, gain_axes) = _create_figure(11.5, 5.4, 2)
+        _draw_learning(learning_axes, reports, DEFAULT_VARIANT, attacks[0])
+        learning_axes.set_title("Learning under the worst attack")
+        _draw_gains(gain_axes, results, attacks)
+        gain_axes.set_title("Every attack")
+        figure.savefig(directory / "retained-gain.png")
+    if long_result := next((result for result in attacked if result.variant == "24_hours"), None):
+        figure, (axes,) = _create_figure(7, 4)
+        _draw_learning(axes, reports, long_result.variant, long_result.attack)
+        figure.savefig(directory / "24-hours.png")
+    if any(result.variant.startswith("budget_") and result.relative_gains for result in results):
+        figure, (axes,) = _create_figure(7, 4)
+        _draw_budgets(axes, reports)
+        figure.savefig(directory / "byte-budget.png")

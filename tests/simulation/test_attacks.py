@@ -1,0 +1,218 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.spatial.distance import cdist, pdist
+
+from fleetgrad.config.scenario import FleetConfig, load_scenario
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.estimator import estimate_block_gradients
+from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.learning.interface import GradientBatch, StepContext
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.network import compute_outputs
+from fleetgrad.simulation.attacks.adaptive import Adaptive, predict_delta
+from fleetgrad.simulation.attacks.interface import AttackContext
+from fleetgrad.simulation.attacks.observer import FleetObserver
+from fleetgrad.simulation.attacks.registry import ATTACKS, create_attacks
+from fleetgrad.simulation.attacks.steering import shape_rows
+
+HONEST_COUNT, ADVERSARY_COUNT = 96, 24
+PARENT_VERSION = 70
+SMALL_POLICY = ("policy.hidden_sizes=[16,16]", "policy.block_count=32")
+
+
+class ConstantHistory:
+    def __init__(self, spec):
+        self._coefficients = Coefficients(spec.block_size)
+
+    def get_coefficients(self, version):
+        return self._coefficients
+
+
+def create_context(*overrides):
+    scenario = load_scenario(None, [*SMALL_POLICY, *overrides])
+    task = create_task(scenario.environment)
+    basis = create_basis(scenario.policy, task)
+    members = np.arange(HONEST_COUNT + ADVERSARY_COUNT)
+    rng = np.random.default_rng(0)
+    rows = np.concatenate(
+        estimate_block_gradients(
+            basis,
+            basis.initial_parameters,
+            task,
+            members,
+            [[0]] * len(members),
+            rng,
+            episode_count=scenario.learning.episodes_per_gradient,
+            discount=scenario.learning.discount,
+        )
+    )
+    versions = np.full(HONEST_COUNT, PARENT_VERSION)
+    learner = create_learner(scenario.learning, basis, task, 0)
+    return AttackContext(
+        scenario=scenario,
+        basis=basis,
+        task=task,
+        fleet_seconds=4 * 3600 + 480,
+        step=StepContext(PARENT_VERSION, 0, ConstantHistory(basis.spec), b""),
+        honest=GradientBatch(rows[:HONEST_COUNT], versions, members[:HONEST_COUNT], ADVERSARY_COUNT),
+        own_gradients=rows[HONEST_COUNT:],
+        get_learner=lambda: learner,
+        rng=rng,
+    )
+
+
+@pytest.fixture(scope="module")
+def context():
+    return create_context()
+
+
+@pytest.fixture(scope="module")
+def discrete_full_width_context():
+    return create_context(
+        "environment.name=CartPole-v1",
+        "environment.horizon=12",
+        "learning.episodes_per_gradient=2",
+        "policy.block_count=1",
+    )
+
+
+def craft_rows(name, context, **options):
+    (attack,) = create_attacks(FleetConfig(attack=name, attack_options=options))
+    return attack.craft_rows(context)
+
+
+@pytest.mark.parametrize("name", ATTACKS)
+@pytest.mark.parametrize("fixture_name", ["context", "discrete_full_width_context"])
+def test_attack_returns_finite_rows_and_leaves_its_inputs_unchanged(name, fixture_name, request):
+    context = request.getfixturevalue(fixture_name)
+    honest, own = context.honest.gradients.copy(), context.own_gradients.copy()
+    for attack in create_attacks(FleetConfig(attack=name)):
+        for _ in range(2):  # without and with a history
+            rows = attack.craft_rows(context).gradients
+            assert rows.shape == own.shape
+            assert np.isfinite(rows).all()
+    assert np.array_equal(context.honest.gradients, honest)
+    assert np.array_equal(context.own_gradients, own)
+
+
+@pytest.mark.parametrize("name", ATTACKS)
+def test_attack_stays_finite_when_every_gradient_is_zero(name, context):
+    honest = replace(context.honest, gradients=0 * context.honest.gradients)
+    zero_context = replace(context, honest=honest, own_gradients=0 * context.own_gradients)
+    for attack in create_attacks(FleetConfig(attack=name)):
+        assert np.isfinite(attack.craft_rows(zero_context).gradients).all()
+
+
+def test_cancellation_makes_the_round_sum_to_zero(context):
+    total = craft_rows("cancellation", context).gradients.sum(axis=0) + context.honest.gradients.sum(axis=0)
+    assert np.abs(total).max() < 1e-4 * np.abs(context.honest.gradients).max()
+
+
+def test_ipm_reverses_the_mean_of_the_round(context):
+    honest_sum = context.honest.gradients.sum(axis=0)
+    assert (craft_rows("ipm", context).gradients.sum(axis=0) + honest_sum) @ honest_sum < 0
+
+
+def test_min_max_is_exactly_one_honest_diameter_from_the_farthest_row(context):
+    honest = context.honest.gradients
+    distances = cdist(craft_rows("min_max", context).gradients, honest)
+    assert distances.max() == pytest.approx(pdist(honest).max(), rel=1e-4)
+
+
+def test_variance_mimicry_keeps_honest_norms(context):
+    norms = np.linalg.norm(craft_rows("variance_mimicry", context).gradients, axis=1)
+    assert norms == pytest.approx(np.linalg.norm(context.own_gradients, axis=1), rel=1e-4)
+
+
+def test_pinned_rows_lie_at_the_stated_number_of_standard_deviations(context):
+    view = FleetObserver().observe_round(context)
+    direction = view.get_direction("reverse")
+    probe = view.compute_probe(direction)
+    honest_projections = context.honest.gradients @ probe
+    projections = shape_rows(view, direction, "pinned", 2.5) @ probe
+    assert (projections - honest_projections.mean()) / honest_projections.std() == pytest.approx(
+        2.5, abs=0.01
+    )
+
+
+def test_trigger_direction_lowers_the_action_mostly_during_events(context):
+    basis, members = context.basis, np.arange(500)
+    view = FleetObserver().observe_round(context)
+    step = basis.expand(view.compute_probe(view.get_direction("trigger")), 0)
+    episodes = context.task.start_episodes("fleet", members, members)
+    for _ in range(17):
+        episodes.step(np.zeros((len(members), 1)))
+    observations = episodes.get_observations()
+    parameters = basis.initial_parameters + 0.01 * step / np.linalg.norm(step)
+    changes = compute_outputs(basis.spec, parameters, observations)
+    changes -= compute_outputs(basis.spec, basis.initial_parameters, observations)
+    is_event = observations[:, context.task.observation_names.index("event")] > 0
+    assert changes[is_event].mean() < min(0, changes[~is_event].mean())
+
+
+def test_adaptive_attack_makes_the_unfiltered_step_lower_the_return():
+    context = create_context("learning.algorithm=unfiltered")
+    basis, members = context.basis, np.arange(500)
+    crafted = Adaptive(trial_count=30).craft_rows(context)
+
+    def evaluate_step(rows):
+        delta = predict_delta(context, rows, crafted.base_versions)
+        parameters = basis.initial_parameters + basis.expand(delta * basis.spec.lattice_step, 0)
+        return evaluate_returns(basis.spec, parameters, context.task, members, members).mean()
+
+    initial = evaluate_returns(basis.spec, basis.initial_parameters, context.task, members, members).mean()
+    assert evaluate_step(crafted.gradients) < initial < evaluate_step(context.own_gradients)
+
+
+def test_oracle_calls_do_not_change_the_learner(context):
+    versions = np.full(ADVERSARY_COUNT, PARENT_VERSION)
+    expected = predict_delta(context, context.own_gradients, versions)
+    Adaptive().craft_rows(context)
+    assert np.array_equal(predict_delta(context, context.own_gradients, versions), expected)
+
+
+def test_stuck_sensor_reports_a_constant_and_no_discomfort(context):
+    (attack,) = create_attacks(FleetConfig(attack="stuck_sensor"))
+    members = np.arange(8)
+    episodes = attack.wrap_task(context.task).start_episodes("fleet", members, members)
+    true_episodes = context.task.start_episodes("fleet", members, members)
+    no_cooling = np.ones((len(members), 1))
+    excess = sum(episodes.step(no_cooling)[0] - true_episodes.step(no_cooling)[0] for _ in range(18))
+    assert (excess >= 0).all() and excess.sum() > 1
+    assert not episodes.get_observations()[:, :2].any()
+    assert np.array_equal(episodes.get_observations()[:, 2:], true_episodes.get_observations()[:, 2:])
+
+
+def test_false_base_version_is_the_oldest_permitted(context):
+    lag = context.scenario.coordinator.max_version_lag
+    assert set(craft_rows("false_base_version", context).base_versions) == {PARENT_VERSION - lag}
+
+
+def test_sleeper_is_honest_until_its_time(context):
+    early_context = replace(context, fleet_seconds=3600)
+    assert np.array_equal(craft_rows("sleeper", early_context).gradients, context.own_gradients)
+    assert not np.allclose(craft_rows("sleeper", context).gradients, context.own_gradients)
+
+
+def test_on_off_abstains_and_then_submits(context):
+    assert not craft_rows("on_off", replace(context, fleet_seconds=30)).submission_counts.any()
+    assert craft_rows("on_off", replace(context, fleet_seconds=20 * 30)).submission_counts is None
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "expected"),
+    [
+        ("pined", {}, "fleet.attack='pined'"),
+        ("pinned", {"goal": "up"}, "goal='up'"),
+        ("pinned", {"magnitude": "large"}, "magnitude"),
+        ("adaptive", {"trial_count": 0}, "trial_count"),
+        ("flood", {"count": 3}, "fleet.attack='flood'.*count"),
+    ],
+)
+def test_invalid_attack_is_refused_with_its_parameter(name, options, expected):
+    with pytest.raises(InputError, match=expected):
+        create_attacks(FleetConfig(attack=name, attack_options=options))
