@@ -41,5 +41,5 @@ def test_export_converts_weights_to_onnx(file_options, tmp_path):
 
 
 def test_version_of_a_weights_file_is_refused(file_options):
-    with pytest.raises(InputError, match="either --cluster"):
+    with pytest.raises(InputError, match="either --directory"):
         run_command("evaluate", *file_options, "--version", 3)

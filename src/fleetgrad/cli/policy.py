@@ -6,7 +6,7 @@ from typing import Annotated, NamedTuple
 import typer
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.cli.admin_options import DEFAULT_CLUSTER_DIRECTORY, MAX_NUMBER, ClusterOption
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, MAX_NUMBER, DirectoryOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
@@ -65,12 +65,12 @@ def _load_policy(
         return _read_policy(weights_path, scenario_path)
     if not weights_path and not scenario_path:
         return _fetch_policy(cluster_directory, version)
-    raise InputError("give either --cluster with an optional --version, or --weights with --scenario")
+    raise InputError("give either --directory with an optional --version, or --weights with --scenario")
 
 
 @application.command("evaluate")
 def print_evaluation(
-    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+    cluster_directory: DirectoryOption = DEFAULT_DIRECTORY,
     version: VersionOption = None,
     weights_path: WeightsOption = None,
     scenario_path: ScenarioOption = None,
@@ -94,7 +94,7 @@ def print_evaluation(
 @application.command("export")
 def write_export(
     output_path: Annotated[Path, typer.Argument(metavar="OUTPUT", help="A .safetensors or .onnx file.")],
-    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+    cluster_directory: DirectoryOption = DEFAULT_DIRECTORY,
     version: VersionOption = None,
     weights_path: WeightsOption = None,
     scenario_path: ScenarioOption = None,
