@@ -1,1 +1,1 @@
-"""Fault injection: into real processes, and into a deterministic model in `model`."""
+"""Fault injection: into real processes in `live`, and into a deterministic model in `model`."""

@@ -26,7 +26,7 @@ from fleetgrad.coordinator.state import apply_entry, create_entry
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import Outcome, OutcomeCode, Submission
-from fleetgrad.simulation.faults.model.clients import HonestClient, HostileClient
+from fleetgrad.simulation.faults.model.clients import HonestClient, HostileSender
 from fleetgrad.simulation.faults.model.replicas import SERVER_PRIVATE_KEY, ModelReplica
 from fleetgrad.simulation.faults.model.world import ROUND_SECONDS, FaultRates, World
 from fleetgrad.simulation.history.checker import check_events
@@ -98,7 +98,7 @@ class _Schedule:
         self._replicas = [ModelReplica(world, self._log) for _ in range(replica_count)]
         self._listener = _Listener(world)
         self._honest = [HonestClient(world, self._replicas, i, self._listener) for i in identities[:-1]]
-        self._hostile = HostileClient(world, self._replicas, identities[-1], self._listener)
+        self._hostile = HostileSender(world, self._replicas, identities[-1], self._listener)
         self._fault_counts: Counter[str] = Counter()
         self._healing_actions: list[Callable[[], None]] = []
         self._revocable_indexes = (rng.randint(1, _HONEST_COUNT), _CLIENT_COUNT)

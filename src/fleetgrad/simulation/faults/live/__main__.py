@@ -1,0 +1,45 @@
+"""Inject faults into a local cluster under load, check the history, and print a JSON report."""
+
+import argparse
+import logging
+import random
+import sys
+from pathlib import Path
+
+import msgspec
+
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.simulation.faults.live.campaign import plan_faults, run_campaign
+from fleetgrad.simulation.faults.live.sandbox import enter_sandbox
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="a new directory for logs and histories")
+    parser.add_argument("prefixes", nargs="*", help="prefixes of fault names, such as disk/ (default: all)")
+    parser.add_argument("--fault-count", type=int, help="default: each selected fault once")
+    parser.add_argument("--replica-count", type=int, choices=(3, 5), default=3)
+    parser.add_argument("--agent-count", type=int, default=3000)
+    parser.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    try:
+        if options.output_directory.exists():
+            raise InputError(f"output_directory={options.output_directory} exists already")
+        fault_names = plan_faults(options.prefixes, options.fault_count, random.Random(options.seed))
+        enter_sandbox()
+        report = run_campaign(
+            options.output_directory.absolute(),
+            fault_names,
+            options.replica_count,
+            options.agent_count,
+            options.seed,
+        )
+    except FleetgradError as error:
+        sys.exit(f"error: {error}")
+    print(msgspec.json.encode(report).decode())
+    sys.exit(1 if report.check.violation_count else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,270 @@
+"""The faults. Each one starts from a healthy cluster, states what must hold meanwhile, and ends its cause."""
+
+import contextlib
+import signal
+import statistics
+import time
+from collections.abc import Callable
+from functools import partial
+
+from fleetgrad.coordinator.manifest import decode_manifest
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.simulation.faults.live.failpoints import STAGES
+from fleetgrad.simulation.faults.live.injector import Injector
+from fleetgrad.simulation.faults.live.sandbox import CLIENT_HOST
+from fleetgrad.simulation.faults.live.testbed import LivenessError, wait_until
+
+PROCESS_NAMES = ("supervisor", "etcd", "archiver", "gateway-0", "learner", "admin")
+FLOOD_REQUESTS_PER_SECOND = 5000
+MIN_HONEST_SHARE_DURING_FLOOD = 0.75
+_FLOOD_ROUND_COUNT = 8
+_AMBIGUOUS_SECONDS = 3.0
+"""Longer than the learner's timeout for an append."""
+_CORRUPTIBLE_FILES = {
+    "etcd_log": "etcd/member/wal/*.wal",
+    "etcd_database": "etcd/member/snap/db",
+    "archive": "archive/archive.sqlite",
+    "marker": "marker.json",
+}
+
+
+def kill_process(process_name: str, injector: Injector) -> None:
+    [name] = injector.choose_replicas(1)
+    injector.cluster.signal_process(name, process_name, signal.SIGKILL)
+    if process_name == "supervisor":
+        injector.cluster.start_replica(name)
+
+
+def pause_process(process_name: str | None, injector: Injector) -> None:
+    names = injector.choose_replicas(injector.minority_count)
+    with injector.pause_replicas(names, process_name):
+        injector.expect_progress_without(names)
+
+
+def kill_minority(injector: Injector) -> None:
+    names = injector.choose_replicas(injector.minority_count)
+    with injector.kill_replicas(names):
+        injector.expect_progress_without(names)
+
+
+def kill_process_at_stage(stage_name: str, injector: Injector) -> None:
+    name = injector.stop_at_stage(stage_name)
+    injector.cluster.signal_process(name, STAGES[stage_name].process_name, signal.SIGKILL)
+
+
+def kill_replica_at_stage(stage_name: str, injector: Injector) -> None:
+    names = [injector.stop_at_stage(stage_name)]
+    with injector.kill_replicas(names):
+        injector.expect_progress_without(names)
+
+
+def pause_at_stage(stage_name: str, process_name: str | None, injector: Injector) -> None:
+    """The paused process resumes with a head, a step or a confirmation that the others have overtaken."""
+    names = [injector.stop_at_stage(stage_name)]
+    with injector.pause_replicas(names, process_name):
+        injector.expect_progress_without(names)
+
+
+def kill_all_at_stage(injector: Injector) -> None:
+    injector.stop_at_stage(injector.rng.choice(list(STAGES)))
+    with injector.kill_replicas(injector.cluster.names):
+        injector.sleep_randomly(1.0)
+
+
+def time_out_append(injector: Injector) -> None:
+    """The append reaches one etcd member and times out. It may commit when the others resume."""
+    name = injector.stop_at_stage("before_append")
+    with injector.pause_replicas(injector.list_others([name]), "etcd"):
+        injector.cluster.signal_process(name, "learner", signal.SIGCONT)
+        time.sleep(_AMBIGUOUS_SECONDS)
+        if injector.rng.random() < 0.5:
+            injector.cluster.signal_process(name, "learner", signal.SIGKILL)
+
+
+def partition_minority(injector: Injector) -> None:
+    names = injector.choose_replicas(injector.minority_count)
+    with injector.isolate_replicas(names):
+        injector.expect_refusals(names)
+        injector.expect_progress_without(names)
+
+
+def partition_one_way(is_outbound: bool, by_connection: bool, injector: Injector) -> None:
+    """Drop all packets in one direction, or only those of the connections that one side opens."""
+    names = injector.choose_replicas(injector.minority_count)
+    others, address = injector.list_others(names), injector.cluster.configs[names[0]].address
+    selector = f"ipproto tcp dport {address.admin_port}-{address.gateway_ports[-1]}" if by_connection else ""
+    with injector.drop_packets(*((names, others) if is_outbound else (others, names)), selector):
+        injector.sleep_randomly(2.0)
+        injector.expect_progress_without(names)
+
+
+def partition_one_link(injector: Injector) -> None:
+    """Two replicas lose only each other."""
+    names = injector.choose_replicas(2)
+    with injector.drop_packets(names, names):
+        injector.sleep_randomly(2.0)
+        injector.expect_progress_without(names)
+
+
+def partition_all(injector: Injector) -> None:
+    names = injector.cluster.names
+    with injector.drop_packets(names, names):
+        injector.expect_refusals(names)
+
+
+def lose_majority(kind: str, injector: Injector) -> None:
+    names = injector.choose_replicas(injector.minority_count + 1)
+    with (injector.kill_replicas if kind == "kill" else injector.pause_replicas)(names):
+        injector.expect_refusals(injector.list_others(names))
+        injector.sleep_randomly(4.0)
+
+
+def lose_acknowledgements(injector: Injector) -> None:
+    """Requests arrive and rounds commit, but no reply reaches a client. Then a gateway forgets them."""
+    pairs = [(host, CLIENT_HOST) for host in injector.sandbox.hosts.values()]
+    with injector.sandbox.drop_packets(pairs, "ipproto udp"):
+        time.sleep(_AMBIGUOUS_SECONDS)
+        kill_process("gateway-0", injector)
+
+
+def jump_clock(injector: Injector) -> None:
+    """Shift one replica's wall clock, and restart a learner, which then reads the entries' timestamps."""
+    failpoints = injector.failpoints[injector.choose_replicas(1)[0]]
+    failpoints.set_clock_offset(injector.rng.choice((-1, 1)) * injector.rng.choice((1, 3600, 365 * 86_400)))
+    injector.expect_progress_without([])
+    kill_process("learner", injector)
+    injector.expect_progress_without([])
+    failpoints.set_clock_offset(0.0)
+
+
+def replace_disks(is_old: bool, injector: Injector) -> None:
+    names = injector.choose_replicas(injector.minority_count)
+    copy_paths = [injector.copy_disk(name) if is_old else None for name in names]
+    injector.expect_progress_without([])
+    with injector.kill_replicas(names):
+        for name, copy_path in zip(names, copy_paths, strict=True):
+            injector.replace_disk(name, copy_path)
+
+
+def replace_disk_of_last_witness(is_old: bool, injector: Injector) -> None:
+    """A bare majority commits. One of it loses its disk and meets the rest, none of which has the version.
+
+    Plain etcd elects a leader here and loses the commit.
+    """
+    cluster, names = injector.cluster, injector.choose_replicas(len(injector.cluster.names))
+    lagging_names, [amnesic_name, *witness_names] = (
+        names[: injector.minority_count],
+        names[injector.minority_count :],
+    )
+    copy_path = injector.copy_disk(amnesic_name) if is_old else None
+    with injector.isolate_replicas(lagging_names):
+        injector.expect_progress_without(lagging_names)
+        cluster.kill_replicas(amnesic_name, *witness_names)
+    injector.replace_disk(amnesic_name, copy_path)
+    cluster.start_replica(amnesic_name)
+    end_time = time.monotonic() + 8.0
+    while time.monotonic() < end_time:
+        injector.expect_refusals(lagging_names)
+        time.sleep(0.5)
+    for name in witness_names:
+        cluster.start_replica(name)
+
+
+def crash_during_rejoin(injector: Injector) -> None:
+    names = injector.choose_replicas(1)
+    with injector.kill_replicas(names):
+        injector.replace_disk(names[0], None)
+    wait_until(lambda: "etcd" in injector.cluster.list_processes(names[0]), "etcd to start")
+    injector.sleep_randomly(1.0)
+    with injector.kill_replicas(injector.rng.choice((names, injector.cluster.names))):
+        injector.sleep_randomly(1.0)
+
+
+def corrupt_disk(pattern: str, injector: Injector) -> None:
+    [name] = injector.choose_replicas(1)
+    with injector.kill_replicas([name]):
+        injector.corrupt_file(max(injector.get_data_path(name).glob(pattern)))
+
+
+def fill_disks(injector: Injector) -> None:
+    names = injector.choose_replicas(injector.minority_count)
+    with contextlib.ExitStack() as disks:
+        for name in names:
+            disks.enter_context(injector.sandbox.fill_disk(injector.get_data_path(name)))
+        for _ in range(3):
+            injector.expect_progress_without(names)
+        if injector.rng.random() < 0.5:
+            with injector.kill_replicas(names):
+                injector.expect_progress_without(names)
+            injector.expect_progress_without(names)
+
+
+def _measure_fleet_rate(injector: Injector, fleet_indexes: set[int]) -> float:
+    """Return how many submissions of the fleet the next rounds apply per round."""
+    with injector.testbed.open_archive(injector.cluster.names[0]) as archive:
+        first_round = archive.state.round_index
+        last_round = first_round + _FLOOD_ROUND_COUNT
+        wait_until(
+            lambda: archive.refresh() and archive.state.round_index >= last_round, f"round={last_round}"
+        )
+        return statistics.mean(
+            sum(
+                r.code == OutcomeCode.APPLIED and r.agent_index in fleet_indexes
+                for r in decode_manifest(b.manifest)
+            )
+            for b in archive.iterate_rounds(first_round)
+        )
+
+
+def flood_gateways(injector: Injector) -> None:
+    """Further hostile clients send hundreds of times an honest agent's traffic."""
+    testbed = injector.testbed
+    devices = AdminClient(injector.cluster.layout.directory).iterate_devices({})
+    fleet_indexes = {device.agent_index for device in devices if device.labels}
+    normal_rate = _measure_fleet_rate(injector, fleet_indexes)
+    name = f"flood-{testbed.served_version}"
+    with testbed.run_hostile_clients(name, len(fleet_indexes) // 40, FLOOD_REQUESTS_PER_SECOND):
+        flood_rate = _measure_fleet_rate(injector, fleet_indexes)
+    if flood_rate < MIN_HONEST_SHARE_DURING_FLOOD * normal_rate:
+        raise LivenessError(
+            f"a flood cut the fleet's applied gradients per round from {normal_rate} to {flood_rate}"
+        )
+
+
+FAULTS: dict[str, Callable[[Injector], None]] = {
+    **{f"kill/{name}": partial(kill_process, name) for name in PROCESS_NAMES},
+    "kill/minority": kill_minority,
+    "kill/all": kill_all_at_stage,
+    **{f"pause/{name}": partial(pause_process, name) for name in PROCESS_NAMES},
+    "pause/minority": partial(pause_process, None),
+    **{f"stage/kill_process/{name}": partial(kill_process_at_stage, name) for name in STAGES},
+    **{f"stage/kill_replica/{name}": partial(kill_replica_at_stage, name) for name in STAGES},
+    **{
+        f"stage/pause_process/{name}": partial(pause_at_stage, name, s.process_name)
+        for name, s in STAGES.items()
+    },
+    **{f"stage/pause_replica/{name}": partial(pause_at_stage, name, None) for name in STAGES},
+    "network/partition_minority": partition_minority,
+    "network/drop_outbound_packets": partial(partition_one_way, True, False),
+    "network/drop_inbound_packets": partial(partition_one_way, False, False),
+    "network/drop_outbound_connections": partial(partition_one_way, True, True),
+    "network/drop_inbound_connections": partial(partition_one_way, False, True),
+    "network/partition_one_link": partition_one_link,
+    "network/lose_acknowledgements": lose_acknowledgements,
+    "majority/kill": partial(lose_majority, "kill"),
+    "majority/pause": partial(lose_majority, "pause"),
+    "majority/partition": partition_all,
+    "majority/ambiguous_append": time_out_append,
+    "clock/jump": jump_clock,
+    "disk/old": partial(replace_disks, True),
+    "disk/empty": partial(replace_disks, False),
+    "disk/old_last_witness": partial(replace_disk_of_last_witness, True),
+    "disk/empty_last_witness": partial(replace_disk_of_last_witness, False),
+    "disk/crash_during_rejoin": crash_during_rejoin,
+    **{
+        f"disk/corrupt_{name}": partial(corrupt_disk, pattern) for name, pattern in _CORRUPTIBLE_FILES.items()
+    },
+    "disk/full": fill_disks,
+    "load/flood": flood_gateways,
+}

@@ -1,0 +1,142 @@
+"""The steps that faults are built from."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import signal
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+import psutil
+
+from fleetgrad.protocol.messages import Refusal, RefusalReason
+from fleetgrad.simulation.faults.live.failpoints import STAGES, Failpoints
+from fleetgrad.simulation.faults.live.sandbox import Sandbox
+from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, wait_until
+
+REFUSAL_TIMEOUT_SECONDS = 5.0
+_REFUSAL_PROBE_COUNT = 4
+
+
+class Injector:
+    def __init__(
+        self, testbed: Testbed, sandbox: Sandbox, failpoints: Mapping[str, Failpoints], rng: random.Random
+    ) -> None:
+        self.testbed = testbed
+        self.cluster = testbed.cluster
+        self.sandbox = sandbox
+        self.failpoints = failpoints
+        self.rng = rng
+        self.minority_count = len(self.cluster.names) // 2
+
+    def choose_replicas(self, count: int) -> list[str]:
+        """Return distinct replicas. The first is the learner's, etcd's leader or any, with equal odds."""
+        names = self.rng.sample(self.cluster.names, len(self.cluster.names))
+        find_first = self.rng.choice(
+            (self.cluster.find_learner_leader, self.cluster.find_etcd_leader, lambda: None)
+        )
+        return list(dict.fromkeys([find_first() or names[0], *names]))[:count]
+
+    def list_others(self, names: Sequence[str]) -> list[str]:
+        return [name for name in self.cluster.names if name not in names]
+
+    def sleep_randomly(self, max_seconds: float) -> None:
+        time.sleep(self.rng.uniform(0, max_seconds))
+
+    def expect_progress_without(self, names: Sequence[str]) -> None:
+        self.testbed.wait_for_new_version(self.list_others(names))
+
+    def expect_refusals(self, names: Sequence[str]) -> None:
+        """Every request to the running replicas `names` must be refused for lack of a majority."""
+        for _, name in itertools.product(range(_REFUSAL_PROBE_COUNT), names):
+            reply = self.testbed.probes.request_head(self.cluster.names.index(name), REFUSAL_TIMEOUT_SECONDS)
+            if not (isinstance(reply, Refusal) and reply.reason == RefusalReason.NO_QUORUM):
+                raise LivenessError(f"expected {name} to refuse with no_quorum; it answered {reply}")
+
+    def stop_at_stage(self, stage_name: str) -> str:
+        """Return a replica once the stage's process has stopped there."""
+        process_name = STAGES[stage_name].process_name
+        names = self.cluster.names if process_name == "learner" else self.choose_replicas(1)
+        for name in names:
+            self.failpoints[name].arm_stage(stage_name)
+        wait_until(
+            lambda: not all(self.failpoints[n].is_armed(stage_name) for n in names), f"stage={stage_name}"
+        )
+        name = next(name for name in names if not self.failpoints[name].is_armed(stage_name))
+        for other_name in names:
+            self.failpoints[other_name].disarm_stage(stage_name)
+        process = self.cluster.list_processes(name)[process_name]
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"{process_name} to stop")
+        return name
+
+    @contextlib.contextmanager
+    def kill_replicas(self, names: Sequence[str]) -> Iterator[None]:
+        self.cluster.kill_replicas(*names)
+        yield
+        for name in names:
+            self.cluster.start_replica(name)
+
+    @contextlib.contextmanager
+    def pause_replicas(self, names: Sequence[str], process_name: str | None = None) -> Iterator[None]:
+        """Stop one process of each replica, or all of them."""
+        processes = [
+            process
+            for name in names
+            for other_name, process in self.cluster.list_processes(name).items()
+            if process_name in (None, other_name)
+        ]
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+        for process in processes:
+            wait_until(lambda p=process: p.status() == psutil.STATUS_STOPPED, "a process to stop")  # type: ignore[misc]
+        yield
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal.SIGCONT)
+
+    def drop_packets(
+        self, sources: Sequence[str], destinations: Sequence[str], selector: str = ""
+    ) -> contextlib.AbstractContextManager[None]:
+        hosts = self.sandbox.hosts
+        pairs = [(hosts[a], hosts[b]) for a, b in itertools.product(sources, destinations) if a != b]
+        return self.sandbox.drop_packets(pairs, selector)
+
+    @contextlib.contextmanager
+    def isolate_replicas(self, names: Sequence[str]) -> Iterator[None]:
+        """Partition `names` from the other replicas. Clients still reach all of them."""
+        others = self.list_others(names)
+        with self.drop_packets(names, others), self.drop_packets(others, names):
+            yield
+
+    def get_data_path(self, name: str) -> Path:
+        return self.cluster.configs[name].data_path
+
+    def copy_disk(self, name: str) -> Path:
+        """Return a crash-consistent copy of the replica's data directory."""
+        copy_path = self.testbed.directory / f"{name}-copy"
+        with self.pause_replicas([name]):
+            return shutil.copytree(self.get_data_path(name), copy_path)
+
+    def replace_disk(self, name: str, copy_path: Path | None) -> None:
+        """Empty the data directory of a stopped replica, and fill it from a copy if one is given."""
+        for path in self.get_data_path(name).iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        if copy_path is not None:
+            shutil.copytree(copy_path, self.get_data_path(name), dirs_exist_ok=True)
+            shutil.rmtree(copy_path)
+
+    def corrupt_file(self, path: Path) -> None:
+        """Truncate the file, or overwrite random ranges of the part that holds data."""
+        data_size = max(len(path.read_bytes().rstrip(b"\0")), 1)
+        with path.open("r+b") as file:
+            if self.rng.random() < 0.25:
+                file.truncate(self.rng.randrange(data_size))
+                return
+            for _ in range(self.rng.choice((1, 8, 64))):
+                file.seek(self.rng.randrange(data_size))
+                file.write(self.rng.randbytes(self.rng.choice((1, 512))))
