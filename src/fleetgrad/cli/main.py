@@ -19,6 +19,7 @@ COMMAND_SUMMARIES = {
     "versions": "List, inspect and verify committed versions.",
     "policy": "Evaluate and export a policy.",
     "training": "Pause, resume and roll back training.",
+    "dashboard": "Serve the monitoring dashboard to a local browser.",
     "backup": "Create and restore backups.",
     "bench": "Run a benchmark.",
 }

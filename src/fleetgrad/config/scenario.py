@@ -90,6 +90,8 @@ def _apply_override(table: dict[str, Any], override: str) -> None:
 def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
     """Read a scenario and apply overrides such as `fleet.online_count=500`. No path means all defaults."""
     table = {} if path is None else read_toml(path)
+    if path is not None and not table:
+        raise InputError(f"{path} has no settings")
     for override in overrides:
         _apply_override(table, override)
     scenario = convert_table(table, Scenario, str(path or "scenario"))

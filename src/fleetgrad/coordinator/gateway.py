@@ -54,6 +54,7 @@ from fleetgrad.protocol.messages import (
 
 MAX_UNCONFIRMED_REQUESTS = 20_000
 _COOKIE_LIFETIME_ROUNDS = 2880
+_MAX_PACING_SECONDS = 30.0
 
 Send = Callable[[list[bytes]], None]
 """Called exactly once per received datagram, with its replies. No replies means that it is dropped."""
@@ -91,6 +92,11 @@ class Gateway:
         self.counters: Counter[str] = Counter()
         """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
 
+    @property
+    def _pacing_seconds(self) -> float:
+        """The "round" of rate limits and retry times. Rounds of hours must not slow a catch-up."""
+        return min(self._committed.state.config.round_seconds, _MAX_PACING_SECONDS)
+
     def receive(
         self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False
     ) -> None:
@@ -109,10 +115,9 @@ class Gateway:
         exchange = Exchange(
             session, nonce, send, len(datagram), cookie, has_connection, Request(b"", counter)
         )
-        state = self._committed.state
         if not session.accept_counter(counter):
             self._refuse_once_per_round(exchange, RefusalReason.REPLAYED, now)
-        elif not session.take_token(now, state.config.round_seconds):
+        elif not session.take_token(now, self._pacing_seconds):
             self._refuse_once_per_round(exchange, RefusalReason.OVERLOADED, now)
         elif reason := self._decode_request(exchange, message_version, plaintext):
             self._refuse(exchange, reason)
@@ -293,11 +298,11 @@ class Gateway:
         if now < exchange.session.next_refusal_time:
             self._drop(exchange.send, f"dropped_{reason.name.lower()}")
             return
-        exchange.session.next_refusal_time = now + self._committed.state.config.round_seconds
+        exchange.session.next_refusal_time = now + self._pacing_seconds
         self._refuse(exchange, reason)
 
     def _refuse(self, exchange: Exchange, reason: RefusalReason) -> None:
-        value = _get_refusal_value(reason, exchange.session, self._committed.state.config.round_seconds)
+        value = _get_refusal_value(reason, exchange.session, self._pacing_seconds)
         plaintext = encode_reply(Refusal(reason, exchange.cookie, value))
         if _may_send(exchange, plaintext):
             self._send(exchange, [plaintext], f"refused_{reason.name.lower()}")

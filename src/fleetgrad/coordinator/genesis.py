@@ -2,6 +2,7 @@
 
 import msgspec
 
+from fleetgrad.config.fedpg_br import check_cluster_algorithm
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Genesis
@@ -16,6 +17,7 @@ _MAX_GRADIENT_BYTES_PER_REQUEST = 1100
 
 
 def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
+    check_cluster_algorithm(job.learning.algorithm)
     spec = create_basis(job.policy, create_task(job.environment)).spec
     gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
     if gradient_bytes > _MAX_GRADIENT_BYTES_PER_REQUEST:
