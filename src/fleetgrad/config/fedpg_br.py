@@ -8,6 +8,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from fleetgrad.config.files import Section
+from fleetgrad.errors import InputError
 
 FEDPG_BR = "fedpg-br"
 
@@ -46,3 +47,11 @@ class FedPgBrConfig(Section, frozen=True):
     """The reference code's ratio per action, or the paper's product over the trajectory."""
     max_ratio_deviation: Annotated[float, Meta(gt=0)] = float("inf")
     """The inner loop ends when the mean action ratio is further than this from 1. The reference has 0.005."""
+
+
+def check_cluster_algorithm(algorithm: str) -> None:
+    if algorithm == FEDPG_BR:
+        raise InputError(
+            f"learning.algorithm={algorithm!r} cannot run on a cluster, because its full-width gradients do "
+            "not fit the agent protocol; use it with `fleetgrad simulate`, or choose 'default'"
+        )

@@ -127,7 +127,7 @@ def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: Progres
     network = BroadcastNetwork(trainer, iteration_seconds, iteration_count)
     history = _History(scenario, basis.spec.parameter_count)
     recorder = RunRecorder(scenario, trainer.task, basis.spec)
-    parameters, optimizer_state, rounds = basis.initial_parameters, b"", []
+    parameters, optimizer_state, step_count, rounds = basis.initial_parameters, b"", 0, []
     rows: FloatArray = np.empty((0, basis.spec.parameter_count), np.float32)
     process_count = min(worker_count, config.invited_count // _JOBS_PER_CHUNK + 1)
     with (
@@ -159,12 +159,11 @@ def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: Progres
             history.add_version(deltas)
             pool.wait_for_results()
             rounds.append(_describe_iteration(version, result))
+            step_count += result is not None
             closed_counts = range(version * config.iteration_rounds, (version + 1) * config.iteration_rounds)
             if any(recorder.is_due(count + 1) for count in closed_counts) or version + 1 == iteration_count:
                 parameters = basis.reconstruct(history.get_coefficients(version + 1))
-                recorder.record_policy(close_time, version + 1, parameters)
-            report_progress(
-                Progress(close_time, version + 1, recorder.latest_return, rounds[-1].pause_reason)
-            )
+                recorder.record_policy(close_time, step_count, parameters)
+            report_progress(Progress(close_time, step_count, recorder.latest_return, rounds[-1].pause_reason))
         report = recorder.create_report(network.statistics, rounds, time.monotonic() - start_time)
     return RunResult(report, trainer.task, basis.spec, parameters)
