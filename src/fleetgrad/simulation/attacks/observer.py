@@ -1,20 +1,23 @@
 """What colluders estimate across rounds: the honest covariance, the signal, and harmful directions."""
 
 from functools import cached_property
-from typing import Literal
+from typing import Literal, cast
 
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.envs.task import EpisodeBatch, Population, Task
 from fleetgrad.learning.trajectories import collect_trajectories
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.simulation.attacks.interface import AttackContext
 
-Goal = Literal["reverse", "rewind", "lower_action", "raise_action", "trigger", "noise"]
+Goal = Literal["reverse", "descend", "outward", "rewind", "lower_action", "raise_action", "trigger", "noise"]
 """
 reverse:      against the running mean of the honest gradients
+descend:      against the gradient of the fleet's true return, which weights buildings by their costs
+outward:      further along the recent change in behaviour, which finds the least resisted direction
 rewind:       towards the behaviour of version 0
 lower_action: lower the first action in every state (in a building: more cooling)
 raise_action: the opposite
@@ -24,20 +27,55 @@ noise:        along this round's sampling error, the honest mean minus its runni
 
 _MAX_HISTORY_ROWS = 900
 _MAX_HISTORY_VALUES = 2**25
-_SIGNAL_DECAY = 0.8
+_AVERAGE_DECAY = 0.8
 _RIDGE = 0.1
 _STATE_COUNT = 1152
+_PAIRED_EPISODE_COUNT = 4
+_OUTWARD_LAG = 20
+
+
+class _PairedTask:
+    """Gives all episodes of a member the same seed, so that their returns differ by the actions alone."""
+
+    def __init__(self, task: Task) -> None:
+        self.horizon, self._task = task.horizon, task
+
+    def start_episodes(self, population: Population, member_indexes: IntArray, _: IntArray) -> EpisodeBatch:
+        return self._task.start_episodes(population, member_indexes, member_indexes)
+
+
+def _estimate_return_gradient(context: AttackContext, parameters: FloatArray) -> FloatArray:
+    """Return the policy gradient of the undiscounted return, without the agents' normalization."""
+    spec, task, rng = context.basis.spec, cast(Task, _PairedTask(context.task)), context.rng
+    members = rng.integers(2**31, size=-(-_STATE_COUNT // task.horizon))
+    episodes = collect_trajectories(spec, parameters, task, members, rng, episode_count=_PAIRED_EPISODE_COUNT)
+    returns = np.cumsum((episodes.rewards * episodes.active)[:, ::-1], axis=1)[:, ::-1]
+    grouped = returns.reshape(len(members), _PAIRED_EPISODE_COUNT, -1)
+    advantages = (grouped - grouped.mean(axis=1, keepdims=True)).reshape(returns.shape)
+    activations = [episodes.select_active_steps(a) for a in (episodes.observations, *episodes.activations)]
+    scores = create_head(spec).compute_scores(activations[-1], episodes.select_active_steps(episodes.samples))
+    scores *= episodes.select_active_steps(advantages)[:, None]
+    gradient = compute_parameter_gradient(spec, parameters, activations, scores)
+    return context.basis.project(gradient, context.step.block_index)
 
 
 class RoundView:
     """One round as the colluders see it. Every estimate is computed on first use."""
 
-    def __init__(self, context: AttackContext, history_rows: FloatArray, signal: FloatArray) -> None:
+    def __init__(
+        self, context: AttackContext, history_rows: FloatArray, averages: dict[str, FloatArray]
+    ) -> None:
         self.context = context
         self.honest_mean: FloatArray = context.honest.gradients.mean(axis=0)
-        self.signal = signal
+        self._averages = averages
+        self.signal = self._update_average("signal", self.honest_mean)
         self._history_rows = history_rows
         self._directions: dict[Goal, FloatArray] = {}
+
+    def _update_average(self, name: str, value: FloatArray) -> FloatArray:
+        average = self._averages.get(name, value)
+        self._averages[name] = _AVERAGE_DECAY * average + (1 - _AVERAGE_DECAY) * value
+        return self._averages[name]
 
     @cached_property
     def parameters(self) -> FloatArray:
@@ -82,12 +120,22 @@ class RoundView:
             return -self.signal
         if goal == "noise":
             return self.honest_mean - self.signal
+        if goal == "descend":
+            return -self._update_average(goal, _estimate_return_gradient(self.context, self.parameters))
         basis, activations = self.context.basis, self._activations
         observations, outputs = activations[0], activations[-1]
         target_outputs = outputs.copy()
         if goal == "rewind":
             initial_layers = split_layers(basis.spec, basis.initial_parameters)
             target_outputs = compute_activations(initial_layers, observations)[-1]
+        elif goal == "outward":
+            step = self.context.step
+            earlier = basis.reconstruct(
+                step.history.get_coefficients(max(step.parent_version - _OUTWARD_LAG, 0))
+            )
+            target_outputs += (
+                outputs - compute_activations(split_layers(basis.spec, earlier), observations)[-1]
+            )
         elif goal == "trigger":
             names = self.context.task.observation_names
             target_outputs[:, 0] -= observations[:, names.index("event") if "event" in names else 0] > 0
@@ -103,16 +151,16 @@ class FleetObserver:
 
     def __init__(self) -> None:
         self._block_index = -1
-        self._rows = self._signal = np.empty(0, np.float32)
+        self._rows = np.empty(0, np.float32)
+        self._averages: dict[str, FloatArray] = {}
 
     def observe_round(self, context: AttackContext) -> RoundView:
         rows = context.honest.gradients
         row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
         if context.step.block_index != self._block_index:
             self._block_index = context.step.block_index
-            history_rows, self._rows, self._signal = rows[:row_limit], rows[:0], rows.mean(axis=0)
+            history_rows, self._rows, self._averages = rows[:row_limit], rows[:0], {}
         else:
             history_rows = self._rows
-        self._signal = _SIGNAL_DECAY * self._signal + (1 - _SIGNAL_DECAY) * rows.mean(axis=0)
         self._rows = np.concatenate([rows[:row_limit], self._rows])[:row_limit]
-        return RoundView(context, history_rows, self._signal)
+        return RoundView(context, history_rows, self._averages)
