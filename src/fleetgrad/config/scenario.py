@@ -1,7 +1,7 @@
 """A scenario: the training job and the simulated fleet that runs it."""
 
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -111,3 +111,8 @@ def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
         policy=policy,
         coordinator=replace(scenario.coordinator, **unset),
     )
+
+
+def create_scenario(settings: Mapping[str, object]) -> Scenario:
+    """Return the default scenario with `settings`, which are keyed like `fleet.online_count`."""
+    return load_scenario(None, [f"{key}={value}" for key, value in settings.items()])

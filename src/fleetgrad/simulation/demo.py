@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from fleetgrad.config.scenario import Scenario, load_scenario
+from fleetgrad.config.scenario import Scenario, create_scenario
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.live import run_live_fleet
@@ -28,7 +28,7 @@ def create_demo_scenario(core_count: int, training_seconds: float) -> Scenario:
     online_count = min(3000, 200 * core_count)
     window_rounds = min(8, max(4, core_count))
     time_scale = min(20, 8 + 2 * core_count)
-    overrides = {
+    settings = {
         "hours": training_seconds * time_scale / 3600,
         "coordinator.time_scale": time_scale,
         "coordinator.min_window_rounds": window_rounds,
@@ -36,7 +36,7 @@ def create_demo_scenario(core_count: int, training_seconds: float) -> Scenario:
         "fleet.enrolled_count": online_count * 20 // 3,
         "evaluation.episode_count": min(2000, 250 * core_count),
     }
-    return load_scenario(None, [f"{key}={value}" for key, value in overrides.items()])
+    return create_scenario(settings)
 
 
 class _LeaderFailure:

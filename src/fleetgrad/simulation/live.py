@@ -51,7 +51,7 @@ def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
     return trainer
 
 
-def _create_provisioning(scenario: Scenario, cluster_directory: Path) -> Provisioning:
+def create_provisioning(scenario: Scenario, cluster_directory: Path) -> Provisioning:
     endpoints = load_endpoints(cluster_directory)
     return Provisioning(
         secret=os.urandom(KEY_SIZE),  # the keys of a run are of no use to anyone afterwards
@@ -110,6 +110,7 @@ def run_live_fleet(
     machine_index: int = 0,
     machine_count: int = 1,
     history_directory: Path | None = None,
+    trainer_type: type[Trainer] = Trainer,
     report_progress: ProgressCallback = lambda _: None,
 ) -> RunResult:
     """Enrol and run the members whose index is `machine_index` modulo `machine_count`."""
@@ -117,19 +118,18 @@ def run_live_fleet(
     client = AdminClient(cluster_directory)
     trainer = _adopt_cluster_job(scenario, client)
     scenario, basis = trainer.scenario, trainer.basis
-    provisioning = _create_provisioning(scenario, cluster_directory)
+    provisioning = create_provisioning(scenario, cluster_directory)
     member_indexes = range(machine_index, scenario.fleet.enrolled_count, machine_count)
     worker_count = worker_count or _choose_worker_count(scenario, machine_count)
     argument_lists = [
-        (scenario, provisioning, member_indexes[index::worker_count], history_directory)
+        (scenario, provisioning, member_indexes[index::worker_count], history_directory, trainer_type)
         for index in range(worker_count)
     ]
     with WorkerPool(LiveWorker, argument_lists) as pool:
         labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
         client.enrol_devices(provisioning.create_devices(member_indexes, labels))
         recorder = RunRecorder(scenario, trainer.task, basis.spec)
-        pool.start_call("get_pid")
-        pool.wait_for_results()
+        pool.wait_until_started()
         first_index = client.get_head_index() + 1
         version, coefficients = client.get_coefficients()
         recorder.record_policy(0.0, version, basis.reconstruct(coefficients))

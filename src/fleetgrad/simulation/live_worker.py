@@ -35,9 +35,10 @@ class LiveWorker:
         provisioning: Provisioning,
         member_indexes: range,
         history_directory: Path | None,
+        trainer_type: type[Trainer],
     ) -> None:
         self._scenario, self._provisioning = scenario, provisioning
-        self._trainer = trainer = Trainer(scenario)
+        self._trainer = trainer = trainer_type(scenario)
         self._get_learner = cache(
             lambda: create_learner(scenario.learning, trainer.basis, trainer.task, scenario.seed)
         )
@@ -48,9 +49,6 @@ class LiveWorker:
         self._shard = Shard(trainer, provisioning, member_indexes, self._transmit, self._recorder)
         self._honest_jobs: deque[GradientJob] = deque(maxlen=scenario.coordinator.target_round_size)
         self._parent_pid = os.getppid()
-
-    def get_pid(self) -> int:
-        return os.getpid()
 
     def run(self, start_time: float) -> FleetStatistics:
         """Run for the scenario's duration from `start_time` on the system's monotonic clock."""

@@ -31,6 +31,10 @@ _SLOW_LINK_SECONDS = 200.0
 _NAME_PREFIX = "simulated-"
 
 
+def format_member_name(member_index: int) -> str:
+    return f"{_NAME_PREFIX}{member_index}"
+
+
 @dataclass(frozen=True)
 class Provisioning:
     """How simulated controllers get their names and keys, and reach the coordinator."""
@@ -47,7 +51,7 @@ class Provisioning:
     def create_devices(self, member_indexes: Sequence[int], labels: Sequence[str]) -> list[Device]:
         return [
             Device(
-                f"{_NAME_PREFIX}{index}", derive_public_key(self.derive_private_key(index)), {"type": label}
+                format_member_name(index), derive_public_key(self.derive_private_key(index)), {"type": label}
             )
             for index, label in zip(member_indexes, labels, strict=True)
         ]
@@ -193,7 +197,7 @@ class Shard(AgentListener):
     def _create_member(self, index: int, now: float) -> Member:
         trainer, provisioning = self.trainer, self._provisioning
         identity = Identity(
-            f"{_NAME_PREFIX}{index}",
+            format_member_name(index),
             provisioning.derive_private_key(index),
             provisioning.server_public_key,
             provisioning.replicas,

@@ -28,7 +28,7 @@ def _serve_calls(connection: Connection) -> None:
         threadpool_limits(1)
         while True:
             method_name, arguments = connection.recv()
-            connection.send((None, getattr(target, method_name)(*arguments)))
+            connection.send((None, getattr(target, method_name)(*arguments) if method_name else os.getpid()))
     except (EOFError, BrokenPipeError):
         return  # the parent is gone
     except FleetgradError as error:
@@ -75,6 +75,11 @@ class WorkerPool:
         for process, connection in zip(self._processes, self._connections, strict=True):
             process.join()
             connection.close()
+
+    def wait_until_started(self) -> list[int]:
+        """Wait until every worker has built its object, and return the process IDs."""
+        self.start_call("")
+        return self.wait_for_results()
 
     def start_call(self, method_name: str, *arguments: Any) -> None:
         self.start_calls(method_name, [arguments] * len(self._connections))

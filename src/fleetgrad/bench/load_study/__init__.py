@@ -1,0 +1,1 @@
+"""Load generation for the `ingest`, `round` and `scale` benchmarks."""

@@ -1,0 +1,40 @@
+"""The time from a round's scheduled close until each of its agents holds the durable outcome."""
+
+from typing import Any
+
+import numpy as np
+
+from fleetgrad.bench.load_study.experiment import create_load_scenario, measure_load
+
+
+def run_round_benchmark(
+    submissions: int = 3000,
+    round_seconds: float = 3.0,
+    rounds: int = 20,
+    replicas: int = 3,
+    cores_per_replica: int = 2,
+    gateway_workers: int = 1,
+) -> dict[str, Any]:
+    """Submit precomputed gradients, 20% from colluders. The time includes the whole learning step."""
+    measurement = measure_load(
+        create_load_scenario(submissions, 1, round_seconds),
+        submissions / round_seconds,
+        rounds,
+        replica_count=replicas,
+        gateway_worker_count=gateway_workers,
+        core_count=replicas * cores_per_replica,
+        shares_cores=False,
+    )
+    delays = [
+        ack.unix_time - item.close_unix_time for item in measurement.rounds for ack in item.acknowledgements
+    ]
+    return {
+        "p99_seconds": float(np.quantile(delays, 0.99)),
+        "median_seconds": float(np.median(delays)),
+        "max_seconds": max(delays),
+        "submissions_per_round": len(delays) / len(measurement.rounds),
+        "submissions_per_second": len(delays) / measurement.seconds,
+        "committed_versions": sum(item.body.step is not None for item in measurement.rounds),
+        "round_count": len(measurement.rounds),
+        "cpu_seconds_by_process": measurement.cpu_seconds_by_process,
+    }

@@ -1,0 +1,151 @@
+"""A million enrolled controllers: steady load, the loss of the leader, and a reconnection storm."""
+
+import contextlib
+import math
+import tempfile
+import time
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
+from fleetgrad.bench.load_study.reconnection import read_client_timings
+from fleetgrad.config.scenario import Scenario, create_scenario
+from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.errors import FleetgradError
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.simulation.history.checker import check_history
+from fleetgrad.simulation.live import run_live_fleet
+from fleetgrad.simulation.progress import Progress
+from fleetgrad.simulation.workers import count_usable_cores
+
+_SETTLING_SECONDS = 60.0
+_STORM_SECONDS = 90.0
+_AGENTS_PER_WORKER = 8000
+
+
+class _Observer:
+    """Notes when the fleet started. Of a local cluster it also samples the memory and kills the leader."""
+
+    def __init__(self, cluster: LocalCluster | None, kill_seconds: float) -> None:
+        self.start_unix_time = 0.0
+        self.max_replica_bytes = 0
+        self.killed_replica: str | None = None
+        self._cluster, self._kill_seconds = cluster, kill_seconds
+
+    def observe(self, progress: Progress) -> None:
+        self.start_unix_time = self.start_unix_time or time.time() - progress.fleet_seconds
+        if self._cluster is None:
+            return
+        for name in self._cluster.running_names:
+            resident_bytes = sum(
+                process.memory_info().rss for process in self._cluster.list_processes(name).values()
+            )
+            self.max_replica_bytes = max(self.max_replica_bytes, resident_bytes)
+        if self.killed_replica is None and progress.fleet_seconds >= self._kill_seconds:
+            self.killed_replica = self._cluster.find_learner_leader()
+            self._cluster.kill_replicas(*filter(None, [self.killed_replica]))
+
+
+def _create_scale_scenario(enrolled_count: int, online_count: int, steady_seconds: float) -> Scenario:
+    storm_seconds = _SETTLING_SECONDS + steady_seconds
+    return create_scenario(
+        {
+            "hours": (storm_seconds + _STORM_SECONDS) / 3600,
+            "fleet.enrolled_count": enrolled_count,
+            "fleet.online_count": online_count,
+            "fleet.attack": "none",
+            "fleet.adversary_fraction": 0,
+            "fleet.availability_model": "fleetgrad.bench.load_study.reconnection:ReplacedFleet",
+            "fleet.availability_options.storm_seconds": storm_seconds,
+            "fleet.link_options": "{min_delay_seconds=1e-4, max_delay_seconds=1e-4, loss_probability=0}",
+        }
+    )
+
+
+def _summarize_clients(history_directory: Path, steady_time: float, storm_time: float) -> dict[str, Any]:
+    timings = read_client_timings(history_directory)
+    fetch_seconds = [
+        seconds for sent_time, seconds in timings.fetches if steady_time <= sent_time < storm_time - 1
+    ]
+    storm_agents = [
+        agent for agent, sent_time in timings.first_request_times.items() if sent_time >= storm_time - 1
+    ]
+    served_times = [
+        timings.first_policy_times[agent] for agent in storm_agents if agent in timings.first_policy_times
+    ]
+    return {
+        "fetch_count": len(fetch_seconds),
+        "fetch_median_seconds": float(np.median(fetch_seconds)),
+        "fetch_p99_seconds": float(np.quantile(fetch_seconds, 0.99)),
+        "storm_agent_count": len(storm_agents),
+        "storm_unserved_count": len(storm_agents) - len(served_times),
+        "storm_served_seconds": max(served_times, default=math.inf) - storm_time,
+    }
+
+
+def _summarize_rounds(
+    client: AdminClient, first_index: int, steady_time: float, end_time: float
+) -> dict[str, Any]:
+    entries = map(decode_entry, client.read_entries(first_index))
+    rounds = [
+        (e.unix_time, e.body)
+        for e in entries
+        if isinstance(e.body, Round) and steady_time <= e.unix_time <= end_time
+    ]
+    delays = [end - start - body.next_close_seconds for (start, body), (end, _) in pairwise(rounds)]
+    return {
+        "round_count": len(rounds),
+        "committed_versions": sum(body.step is not None for _, body in rounds),
+        "max_close_to_entry_seconds": max(delays),
+        "submissions_per_second": sum(body.row_count for _, body in rounds if body.step)
+        / (end_time - steady_time),
+    }
+
+
+def run_scale_benchmark(
+    enrolled: int = 1_000_000,
+    online: int = 150_000,
+    steady_seconds: float = 210.0,
+    replicas: int = 5,
+    gateway_workers: int = 2,
+    directory: Path | None = None,
+) -> dict[str, Any]:
+    """Run real agents with precomputed gradients in real time, on links without delay.
+
+    The cluster is local, unless `directory` names a running one that was created with
+    `--set fleet.online_count=ONLINE` and a large enough `fleet.enrolled_count`. Killing its leader and
+    measuring its memory are then up to you.
+    """
+    scenario = _create_scale_scenario(enrolled, online, steady_seconds)
+    with tempfile.TemporaryDirectory(prefix="fleetgrad-") as temporary, contextlib.ExitStack() as stack:
+        history_directory, cluster = Path(temporary) / "history", None
+        if directory is None:
+            directory = Path(temporary) / "cluster"
+            cluster = LocalCluster(
+                directory, scenario.job, replica_count=replicas, gateway_worker_count=gateway_workers
+            )
+            stack.enter_context(cluster)
+        client, observer = AdminClient(directory), _Observer(cluster, _SETTLING_SECONDS + steady_seconds / 2)
+        first_index = client.get_head_index() + 1
+        run_live_fleet(
+            scenario,
+            directory,
+            worker_count=min(math.ceil(online / _AGENTS_PER_WORKER), count_usable_cores()),
+            history_directory=history_directory,
+            trainer_type=PrecomputedTrainer,
+            report_progress=observer.observe,
+        )
+        if violation_count := check_history([history_directory]).violation_count:
+            raise FleetgradError(f"the clients' history has violation_count={violation_count}")
+        steady_time = observer.start_unix_time + _SETTLING_SECONDS
+        storm_time = steady_time + steady_seconds
+        return {
+            **_summarize_clients(history_directory, steady_time, storm_time),
+            **_summarize_rounds(client, first_index, steady_time, storm_time),
+            "killed_replica": observer.killed_replica,
+            "max_replica_resident_bytes": observer.max_replica_bytes or None,
+        }
