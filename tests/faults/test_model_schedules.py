@@ -1,0 +1,35 @@
+import pytest
+
+from fleetgrad.simulation.faults.model.schedule import run_fault_schedule
+
+SEEDS_PER_TEST = 100
+
+
+def assert_promises_hold(seeds, faulty_round_count):
+    for seed in seeds:
+        result = run_fault_schedule(seed, faulty_round_count)
+        call = f"run_fault_schedule({seed}, {faulty_round_count})"
+        assert result.report.list_examples() == [], call
+        assert result.unrecovered_agents == [], call
+
+
+@pytest.mark.parametrize("first_seed", range(0, 2000, SEEDS_PER_TEST))
+def test_short_schedules_keep_every_promise_and_recover(first_seed):
+    assert_promises_hold(range(first_seed, first_seed + SEEDS_PER_TEST), faulty_round_count=5)
+
+
+@pytest.mark.fault
+@pytest.mark.parametrize("first_seed", range(10_000, 12_000, SEEDS_PER_TEST))
+def test_long_schedules_keep_every_promise_and_recover(first_seed):
+    assert_promises_hold(range(first_seed, first_seed + SEEDS_PER_TEST), faulty_round_count=30)
+
+
+def test_schedule_is_a_function_of_its_seed():
+    assert run_fault_schedule(1) == run_fault_schedule(1) != run_fault_schedule(2)
+
+
+def test_schedules_exercise_every_check():
+    reports = [run_fault_schedule(seed).report for seed in range(10)]
+    for results in zip(*(report.promises for report in reports), strict=True):
+        assert sum(result.checked_count for result in results) >= 50, results[0].promise
+    assert {"no_quorum", "catching_up"} <= {reason for report in reports for reason in report.refusal_counts}

@@ -1,0 +1,217 @@
+"""Each promise's check fails on a minimal history that breaks it, and passes on the nearest valid one."""
+
+import pytest
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.entries import (
+    GENESIS_PARENT_HASH,
+    Device,
+    Enrolment,
+    Entry,
+    Genesis,
+    OperatorPause,
+    Reconfiguration,
+    Revocation,
+    Rollback,
+    Round,
+    Step,
+    encode_entry,
+    hash_entry,
+)
+from fleetgrad.coordinator.manifest import ManifestRecord, encode_manifest
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.simulation.history.checker import check_events
+from fleetgrad.simulation.history.events import (
+    PolicyInstalled,
+    RecordedPart,
+    RecordedSubmission,
+    ReplyReceived,
+    RequestSent,
+)
+from fleetgrad.simulation.history.files import ClientHistory, ReplicaLog
+
+MAX_VERSION_LAG = 2
+DIGEST, OTHER_DIGEST = b"a" * 8, b"b" * 8
+APPLIED, STALE, PENDING = OutcomeCode.APPLIED, OutcomeCode.STALE, OutcomeCode.PENDING
+
+
+def get_policy_digest(version):
+    return bytes([version]) * 16
+
+
+def create_fetch(send_time, reply_time, version, *, agent="a", seen=0, target=0, digest=None):
+    part = RecordedPart(version, (digest or get_policy_digest(version)).hex())
+    return [
+        RequestSent(send_time, agent, 1, seen, target, None, ()),
+        ReplyReceived(reply_time, agent, 1, MAX_VERSION_LAG, (), part),
+    ]
+
+
+def create_submission(time, code, version=0, *, base_version=0, digest=DIGEST, duration=0.5):
+    return [
+        RequestSent(time, "a", 1, 0, None, RecordedSubmission(1, digest.hex(), base_version), ()),
+        ReplyReceived(time + duration, "a", 1, MAX_VERSION_LAG, ((1, code, version),), None),
+    ]
+
+
+def create_record(sequence=1, code=APPLIED, *, agent_index=1, base_version=0, digest=DIGEST):
+    return ManifestRecord(agent_index, sequence, base_version, digest, code)
+
+
+def create_round(round_index, version, *records, adversary_bound=0, next_window_rounds=1):
+    step = Step(version, b"", get_policy_digest(version)) if version else None
+    manifest = encode_manifest(records)
+    return Round(round_index, step, manifest, "", True, 0, adversary_bound, 0, next_window_rounds, 30.0, {})
+
+
+def create_log(*bodies):
+    config = CoordinatorConfig(max_version_lag=MAX_VERSION_LAG, min_accepted_count=1)
+    genesis = Genesis(b"{}", PolicySpec(1, 1, "continuous", (2,), 0, 2, 0.01, 4), config)
+    entries, parent_hash = [], GENESIS_PARENT_HASH
+    for index, body in enumerate(
+        [genesis, Enrolment([Device("a", b""), Device("b", b"")]), *bodies], start=1
+    ):
+        entries.append(encode_entry(Entry(index, parent_hash, b"", 0.0, body)))
+        parent_hash = hash_entry(entries[-1])
+    return entries
+
+
+def list_violations(events, *logs):
+    replica_logs = [ReplicaLog(f"replica-{index}", entries) for index, entries in enumerate(logs)]
+    return check_events([ClientHistory("test", "host", events)], replica_logs).list_violated_promises()
+
+
+CLIENT_CASES = {
+    "read after a newer read": (create_fetch(0, 1, 5) + create_fetch(2, 3, 4, agent="b"), ["latest_version"]),
+    "read concurrent with a newer read": (create_fetch(0, 2, 5) + create_fetch(1, 3, 4, agent="b"), []),
+    "read after a newer acknowledgement": (
+        create_submission(0, APPLIED, 2) + create_fetch(1, 2, 1, agent="b"),
+        ["latest_version"],
+    ),
+    "download of a named version": (create_fetch(0, 1, 5) + create_fetch(2, 3, 4, seen=5, target=4), []),
+    "old version instead of the named one": (
+        create_fetch(0, 1, 5) + create_fetch(2, 3, 3, target=4),
+        ["latest_version"],
+    ),
+    "version below the highest seen": (create_fetch(0, 1, 4, seen=5), ["monotonic_versions"]),
+    "installation of an older version": (
+        [*create_fetch(0, 1, 5), PolicyInstalled(2, "a", 7, ""), PolicyInstalled(3, "a", 6, "")],
+        ["monotonic_versions"],
+    ),
+    "two digests": (create_fetch(0, 1, 5) + create_fetch(2, 3, 5, digest=b"x"), ["version_immutable"]),
+    "repeated acknowledgement": (create_submission(0, APPLIED, 1) + create_submission(1, APPLIED, 1), []),
+    "acknowledgement in two versions": (
+        create_submission(0, APPLIED, 1) + create_submission(1, APPLIED, 2),
+        ["at_most_once", "outcome_final"],
+    ),
+    "acknowledgement of two payloads": (
+        create_submission(0, APPLIED, 1) + create_submission(1, APPLIED, 1, digest=OTHER_DIGEST),
+        ["at_most_once"],
+    ),
+    "refusal then acknowledgement": (
+        create_submission(0, STALE) + create_submission(1, APPLIED, 1),
+        ["outcome_final"],
+    ),
+    "malformed then acknowledgement": (
+        create_submission(0, OutcomeCode.MALFORMED) + create_submission(1, APPLIED, 1),
+        ["outcome_final"],
+    ),
+    "pending after a refusal": (
+        create_submission(0, STALE) + create_submission(1, PENDING),
+        ["outcome_final"],
+    ),
+    "pending reply that is overtaken": (
+        create_submission(0, PENDING, duration=9) + create_submission(1, STALE),
+        [],
+    ),
+    "lag at the limit": (create_submission(0, APPLIED, MAX_VERSION_LAG + 1), []),
+    "lag above the limit": (create_submission(0, APPLIED, MAX_VERSION_LAG + 2), ["version_lag"]),
+    "base version in the future": (create_submission(0, APPLIED, 1, base_version=1), ["version_lag"]),
+}
+
+
+@pytest.mark.parametrize(("events", "expected"), CLIENT_CASES.values(), ids=CLIENT_CASES)
+def test_client_history_violates_exactly_the_expected_promises(events, expected):
+    assert list_violations(events) == expected
+
+
+FIRST_ROUND = create_round(0, 1, create_record())
+UNDECIDED = create_submission(0, PENDING)
+LOG_CASES = {
+    "valid": (create_submission(0, APPLIED, 1) + create_fetch(1, 2, 1), [FIRST_ROUND], []),
+    "lost version": (create_fetch(0, 1, 2), [FIRST_ROUND], ["version_durable"]),
+    "rewritten version": (create_fetch(0, 1, 1, digest=b"x"), [FIRST_ROUND], ["version_immutable"]),
+    "repeated version": (UNDECIDED, [FIRST_ROUND, create_round(1, 1, create_record(2))], ["total_order"]),
+    "acknowledgement without a record": (create_submission(0, APPLIED, 1), [], ["outcome_committed"]),
+    "acknowledgement of another payload": (
+        create_submission(0, APPLIED, 1, digest=OTHER_DIGEST),
+        [FIRST_ROUND],
+        ["outcome_committed"],
+    ),
+    "conflict": (create_submission(0, OutcomeCode.CONFLICT, digest=OTHER_DIGEST), [FIRST_ROUND], []),
+    "refusal without a record": (create_submission(0, STALE), [], ["outcome_committed"]),
+    "refusal of an applied payload": (create_submission(0, STALE), [FIRST_ROUND], ["outcome_final"]),
+    "key in two versions": (UNDECIDED, [FIRST_ROUND, create_round(1, 2, create_record())], ["at_most_once"]),
+    "other base version": (
+        create_submission(0, PENDING, base_version=1),
+        [FIRST_ROUND],
+        ["manifest_authentic"],
+    ),
+    "revoked agent": (UNDECIDED, [Revocation([1]), FIRST_ROUND], ["manifest_authentic"]),
+    "gradient from before a rollback": (
+        UNDECIDED,
+        [Rollback(0, Step(1, b"", b"")), create_round(0, 2, create_record())],
+        ["version_lag"],
+    ),
+    "lag above a lowered limit": (
+        UNDECIDED,
+        [
+            FIRST_ROUND,
+            Reconfiguration(CoordinatorConfig(max_version_lag=0, min_accepted_count=1)),
+            create_round(1, 2, create_record(2)),
+        ],
+        ["version_lag"],
+    ),
+    "two rows in a window": (
+        UNDECIDED,
+        [create_round(0, 1, create_record(), next_window_rounds=0), create_round(1, 2, create_record(2))],
+        ["one_row_per_window"],
+    ),
+    "version without gradients": (UNDECIDED, [create_round(0, 1)], ["pause_rule"]),
+    "version that adversaries could fill": (
+        UNDECIDED,
+        [create_round(0, 1, create_record(), adversary_bound=1)],
+        ["pause_rule"],
+    ),
+    "version during a pause": (UNDECIDED, [OperatorPause("maintenance"), FIRST_ROUND], ["pause_rule"]),
+    "gradient applied by no version": (UNDECIDED, [create_round(0, 0, create_record())], ["pause_rule"]),
+}
+
+
+@pytest.mark.parametrize(("events", "bodies", "expected"), LOG_CASES.values(), ids=LOG_CASES)
+def test_history_and_log_violate_exactly_the_expected_promises(events, bodies, expected):
+    assert list_violations(events, create_log(*bodies)) == expected
+
+
+def test_logs_may_lag_but_not_diverge():
+    log = create_log(FIRST_ROUND)
+    assert list_violations(create_fetch(0, 1, 1), log[:2], log) == []
+    assert list_violations(UNDECIDED, log, create_log(create_round(0, 0))) == ["total_order"]
+
+
+def test_log_with_a_replaced_entry_breaks_the_chain():
+    log = create_log(create_round(0, 0), create_round(1, 0))
+    log[2] = create_log(FIRST_ROUND)[2]
+    assert list_violations(UNDECIDED, log) == ["total_order"]
+
+
+@pytest.mark.parametrize(
+    ("second_host", "send_time", "expected_count"), [("one", 1.05, 1), ("two", 1.05, 0), ("two", 1.15, 1)]
+)
+def test_clock_skew_is_allowed_only_between_hosts(second_host, send_time, expected_count):
+    histories = [
+        ClientHistory("first", "one", create_fetch(0, 1, 5)),
+        ClientHistory("second", second_host, create_fetch(send_time, 2, 4, agent="b")),
+    ]
+    assert check_events(histories, max_clock_skew_seconds=0.1).violation_count == expected_count

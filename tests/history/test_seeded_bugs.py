@@ -1,0 +1,109 @@
+"""The model's schedules and the checker together find bugs that are patched into the real core."""
+
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.coordinator import rounds
+from fleetgrad.coordinator.gateway import Gateway
+from fleetgrad.coordinator.pending import PendingSubmissions
+from fleetgrad.protocol.messages import Outcome, OutcomeCode
+from fleetgrad.simulation.faults.model.schedule import run_fault_schedule
+from fleetgrad.storage import archive_schema
+from fleetgrad.storage.archive import Archive
+
+MAX_SEED_COUNT = 40
+
+
+def replace_pending_outcome(monkeypatch, create_outcome):
+    find_pending_outcome = Gateway._find_pending_outcome
+
+    def find_outcome(gateway, *arguments):
+        outcome = find_pending_outcome(gateway, *arguments)
+        return outcome and create_outcome(outcome, gateway._committed.state)
+
+    monkeypatch.setattr(Gateway, "_find_pending_outcome", find_outcome)
+
+
+def acknowledge_before_commit(monkeypatch):
+    """Acknowledge a submission whose slot is the open round."""
+    replace_pending_outcome(
+        monkeypatch,
+        lambda o, state: (
+            Outcome(o.sequence, OutcomeCode.APPLIED, state.version + 1) if o.value == state.round_index else o
+        ),
+    )
+
+
+def refuse_and_apply(monkeypatch):
+    """Refuse a submission during a pause, but keep it pending."""
+    replace_pending_outcome(
+        monkeypatch,
+        lambda o, _: Outcome(o.sequence, OutcomeCode.SUPERSEDED) if o.code == OutcomeCode.PAUSED else o,
+    )
+
+
+def read_without_confirmation(monkeypatch):
+    """Answer from the local archive when there is no majority."""
+    monkeypatch.setattr(Gateway, "refuse", lambda gateway, batch, _: gateway.answer(batch, 0.0))
+
+
+def apply_twice(monkeypatch):
+    """Rely on the gateways to forget decided submissions, which a lagging one has not done."""
+    schema = archive_schema._SCHEMA.replace(
+        "(agent_index, sequence)", "(agent_index, sequence) ON CONFLICT IGNORE"
+    )
+    monkeypatch.setattr(archive_schema, "_SCHEMA", schema)
+    monkeypatch.setattr(Archive, "find_decided_keys", lambda *_: set())
+
+
+def check_lag_only_on_arrival(monkeypatch):
+    """The gateway holds only fresh submissions, and the round trusts it."""
+    accept_submission, select_candidates = Gateway._accept_submission, rounds.select_candidates
+
+    def accept_if_fresh(gateway, session, schedule, submission):
+        is_decided = gateway._committed.find_decision(session.agent_index, submission.sequence)
+        if submission.base_version < gateway._committed.state.min_base_version and not is_decided:
+            return Outcome(submission.sequence, OutcomeCode.STALE)
+        return accept_submission(gateway, session, schedule, submission)
+
+    def select_at_any_lag(archive, candidates):
+        state = archive.state
+        archive._state = replace(state, min_base_version=0)
+        selection = select_candidates(archive, candidates)
+        archive._state = state
+        return selection
+
+    monkeypatch.setattr(Gateway, "_accept_submission", accept_if_fresh)
+    monkeypatch.setattr(rounds, "select_candidates", select_at_any_lag)
+
+
+def ignore_revocation(monkeypatch):
+    monkeypatch.setattr(Archive, "find_revoked", lambda *_: set())
+
+
+def commit_without_enough_gradients(monkeypatch):
+    monkeypatch.setattr(rounds, "compute_required_count", lambda *_: 0)
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "expected_promise"),
+    [
+        (acknowledge_before_commit, "outcome_committed"),
+        (read_without_confirmation, "latest_version"),
+        (apply_twice, "at_most_once"),
+        (check_lag_only_on_arrival, "version_lag"),
+        (refuse_and_apply, "outcome_final"),
+        (ignore_revocation, "manifest_authentic"),
+        (commit_without_enough_gradients, "pause_rule"),
+    ],
+)
+def test_seeded_bug_is_found(monkeypatch, seed_bug, expected_promise):
+    seed_bug(monkeypatch)
+    reports = (run_fault_schedule(seed).report for seed in range(MAX_SEED_COUNT))
+    assert any(expected_promise in report.list_violated_promises() for report in reports)
+
+
+def test_seeded_stall_is_found(monkeypatch):
+    """A gateway that never frees a decided submission's queue entry stops accepting the agent."""
+    monkeypatch.setattr(PendingSubmissions, "remove", lambda *_: None)
+    assert any(run_fault_schedule(seed).unrecovered_agents for seed in range(MAX_SEED_COUNT))
