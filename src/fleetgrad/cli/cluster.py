@@ -7,19 +7,29 @@ from typing import Annotated, Any
 import psutil
 import typer
 
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import ClusterLayout, load_administrator_config, load_replica_config
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster import launcher
-from fleetgrad.server.cluster.addresses import plan_addresses
+from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
 from fleetgrad.server.cluster.creation import check_existing_cluster, create_cluster, move_replica
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 
-DEFAULT_DIRECTORY = Path("fleetgrad-cluster")
-
-DirectoryOption = Annotated[Path, typer.Option(help="The cluster directory.")]
+OverridesOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--set", metavar="KEY=VALUE", help="Override a scenario key, such as coordinator.time_scale=30."
+    ),
+]
+HostsOption = Annotated[
+    str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
+]
+BasePortOption = Annotated[
+    int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
+]
 ScenarioOption = Annotated[
     Path | None, typer.Option(help="The scenario whose job the cluster trains. Default: the default job.")
 ]
@@ -53,22 +63,18 @@ def _describe_cluster(layout: ClusterLayout) -> dict[str, Any]:
 def initialize_cluster(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     scenario: ScenarioOption = None,
+    overrides: OverridesOption = None,
     replicas: ReplicasOption = None,
-    hosts: Annotated[
-        str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
-    ] = None,
-    base_port: Annotated[
-        int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
-    ] = None,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
     gateway_workers: GatewayWorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
-    addresses = plan_addresses(
-        None if hosts is None else hosts.replace(",", " ").split(), replicas, base_port, gateway_workers
-    )
+    addresses = plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
     print_result(
-        _describe_cluster(create_cluster(directory, load_scenario(scenario).job, addresses)), as_json
+        _describe_cluster(create_cluster(directory, load_scenario(scenario, overrides or ()).job, addresses)),
+        as_json,
     )
 
 
@@ -76,6 +82,7 @@ def initialize_cluster(
 def start_cluster(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     scenario: ScenarioOption = None,
+    overrides: OverridesOption = None,
     replicas: ReplicasOption = None,
     gateway_workers: GatewayWorkersOption = None,
     timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for readiness.")] = 120.0,
@@ -83,9 +90,9 @@ def start_cluster(
 ) -> None:
     """Start all replicas on this machine in the background, creating the cluster if needed."""
     layout = ClusterLayout(directory.absolute())
-    job = load_scenario(scenario).job
+    job = load_scenario(scenario, overrides or ()).job
     if layout.administrator_config_path.exists():
-        check_existing_cluster(layout, job if scenario else None, replicas, gateway_workers)
+        check_existing_cluster(layout, job if scenario or overrides else None, replicas, gateway_workers)
     else:
         create_cluster(directory, job, plan_addresses(None, replicas, None, gateway_workers))
     config_paths = launcher.list_config_paths(layout).values()

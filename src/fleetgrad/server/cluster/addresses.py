@@ -30,6 +30,11 @@ def normalize_host(host: str) -> str:
     return text
 
 
+def split_hosts(text: str | None) -> list[str] | None:
+    """Parse the value of `--hosts`."""
+    return None if text is None else text.replace(",", " ").split()
+
+
 def select_listen_host(host: str) -> str:
     """A loopback replica stays private. Any other listens on all interfaces, as `host` may be translated."""
     if host == "localhost":

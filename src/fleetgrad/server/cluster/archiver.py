@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import sqlite3
+import time
 from collections.abc import Callable, Sequence
 from typing import NoReturn, TypeVar
 
@@ -18,7 +19,14 @@ from fleetgrad.server.cluster.archive_checks import (
     detect_damage,
     read_verified_entries,
 )
-from fleetgrad.server.cluster.archiver_client import ENTRIES_PATH, STATUS_PATH, ArchiverClient, ArchiveStatus
+from fleetgrad.server.cluster.archive_copy import ArchiveFileServer
+from fleetgrad.server.cluster.archiver_client import (
+    ENTRIES_PATH,
+    FILE_PATH,
+    STATUS_PATH,
+    ArchiveStatus,
+    create_peer_clients,
+)
 from fleetgrad.server.cluster.connections import create_document_response, create_local_etcd_client
 from fleetgrad.storage.archive import Archive, ChainError
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError, EtcdError, TrimmedError
@@ -34,18 +42,20 @@ logger = logging.getLogger(__name__)
 class Archiver:
     def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession, archive: Archive) -> None:
         self.log = CommitLog(create_local_etcd_client(config, session))
-        self.peers = [ArchiverClient(session, peer.format_url(peer.archiver_port)) for peer in config.peers]
+        self.peers = create_peer_clients(config, session)
         self.status = ArchiveStatus(
             archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino
         )
         self._archive = archive
         self._archive_lock = asyncio.Lock()
+        self._file_server = ArchiveFileServer(config.archive_path, self._archive_lock)
         self._head_changed = asyncio.Event()
         self._damage: DamagedArchiveError | None = None
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get(STATUS_PATH, self._handle_status),
+            web.get(FILE_PATH, self._file_server.handle_request),
             web.get(ENTRIES_PATH + "/{first_index:[1-9][0-9]{0,17}}", self._handle_entries),
         ]
 
@@ -91,9 +101,9 @@ class Archiver:
     async def _catch_up(self) -> None:
         try:
             await self._copy_from_log()
-            self.status = replace(self.status, is_log_corrupt=False)
         except (EtcdError, TrimmedError) as error:
-            self.status = replace(self.status, is_log_corrupt=isinstance(error, CorruptLogError))
+            if isinstance(error, CorruptLogError):
+                self.status = replace(self.status, corrupt_read_time=time.monotonic())
             await self._copy_from_peers()
         except ChainError as error:
             # The archive is at fault only if a peer has applied the entry. Otherwise the entry is, and

@@ -3,10 +3,12 @@
 import aiohttp
 import msgspec
 
+from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.connections import fetch_document
 
 STATUS_PATH = "/v1/status"
 ENTRIES_PATH = "/v1/entries"
+FILE_PATH = "/v1/file"
 DAMAGED_ARCHIVE_EXIT_CODE = 3
 
 
@@ -18,8 +20,8 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     """The highest index that this replica knows to be trimmed from etcd."""
     file_inode: int = 0
     """Identifies the database file that the archiver has open."""
-    is_log_corrupt: bool = False
-    """Whether the last read from the local etcd member failed its checksum."""
+    corrupt_read_time: float = -float("inf")
+    """When a read from the local etcd member last failed its checksum, on this machine's monotonic clock."""
 
 
 class ArchiverClient:
@@ -36,3 +38,7 @@ class ArchiverClient:
         """Return one batch of consecutive entries from `first_index` on."""
         url = f"{self.url}{ENTRIES_PATH}/{first_index}"
         return await fetch_document(self._session, url, list[bytes], timeout_seconds)
+
+
+def create_peer_clients(config: ReplicaConfig, session: aiohttp.ClientSession) -> list[ArchiverClient]:
+    return [ArchiverClient(session, peer.format_url(peer.archiver_port)) for peer in config.peers]

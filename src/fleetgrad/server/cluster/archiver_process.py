@@ -11,15 +11,16 @@ import uvloop
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.cluster.archive_checks import DamagedArchiveError, detect_damage, verify_archive
+from fleetgrad.server.cluster.archive_copy import copy_archive_from_peer
 from fleetgrad.server.cluster.archiver import Archiver
-from fleetgrad.server.cluster.archiver_client import DAMAGED_ARCHIVE_EXIT_CODE
+from fleetgrad.server.cluster.archiver_client import DAMAGED_ARCHIVE_EXIT_CODE, create_peer_clients
 from fleetgrad.server.cluster.connections import create_session, serve_internal_routes
 from fleetgrad.server.cluster.files import sync_path
 from fleetgrad.server.cluster.maintenance import maintain_etcd
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
 
-_STARTUP_VERIFICATION_SECONDS = 2.0
+_STARTUP_VERIFICATION_SECONDS = 1.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
 
 logger = logging.getLogger(__name__)
@@ -35,9 +36,11 @@ async def _verify_periodically(path: Path, verified: asyncio.Event) -> NoReturn:
 async def _run_archiver(config: ReplicaConfig) -> None:
     config.archive_path.parent.mkdir(parents=True, exist_ok=True)
     sync_path(config.data_path)
-    with detect_damage():
-        archive = Archive(config.archive_path)
     async with create_session(config) as session:
+        if not config.archive_path.exists():
+            await copy_archive_from_peer(session, create_peer_clients(config, session), config.archive_path)
+        with detect_damage():
+            archive = Archive(config.archive_path)
         archiver = Archiver(config, session, archive)
         verified = asyncio.Event()
         verification = asyncio.create_task(_verify_periodically(config.archive_path, verified))

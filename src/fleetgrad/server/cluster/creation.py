@@ -84,7 +84,7 @@ def check_existing_cluster(
     if job is not None and layout.job_path.read_bytes() != _encode_job(job):
         raise InputError(
             f"the cluster in {layout.directory} was created for another job ({layout.job_path}); "
-            "omit --scenario, or choose another --directory"
+            "omit --scenario and --set, or choose another --directory"
         )
 
 

@@ -1,6 +1,7 @@
 """The only code that starts etcd: it observes the disk and the peers, and acts on `recovery`'s decision."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 import time
@@ -135,7 +136,9 @@ class EtcdMember:
             self._mark_stopped()
         is_due = time.monotonic() - self._marker_save_time >= _MARKER_INTERVAL_SECONDS
         if marker != saved and (is_due or is_disk_replaced or marker.defect != saved.defect):
-            await self._save_marker(marker)
+            # Without a newer marker the old one stays valid. etcd starts only after a successful save.
+            with contextlib.suppress(OSError):
+                await self._save_marker(marker)
 
     def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
         """Return evidence of corruption, but only while the others can replace this member.
@@ -147,7 +150,7 @@ class EtcdMember:
             return ""
         if len(self._crash_times) >= _MAX_CRASH_COUNT and not self._process.is_running:
             return "" if find_missing_resource(self._config) else "etcd exits repeatedly"
-        if self.report.has_quorum and self.report.archive and self.report.archive.is_log_corrupt:
+        if self.report.archive and self.report.archive.corrupt_read_time > self._process.start_time:
             return "etcd's database fails a checksum"
         return ""
 

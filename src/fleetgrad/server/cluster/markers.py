@@ -1,7 +1,7 @@
 """The supervisor's durable record of what this replica's etcd disk must contain.
 
-A copy cannot preserve a file's ctime. Each marker names a new sentinel file inside the etcd directory and
-its ctime, so a directory that was restored from a copy no longer matches its own marker.
+A copy cannot preserve a file's ctime. Each save touches one of two sentinel files in the etcd directory, in
+turn, and records its ctime. So a directory that was restored from a copy no longer matches its own marker.
 """
 
 import secrets
@@ -12,7 +12,7 @@ import msgspec
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.files import sync_path, write_file_durably
 
-_SENTINEL_PREFIX = "sentinel-"
+_SENTINEL_NAMES = ("sentinel-0", "sentinel-1")
 
 
 class Progress(msgspec.Struct, frozen=True):
@@ -50,9 +50,7 @@ class MarkerStore:
 
     def load_marker(self) -> Marker:
         """Return the saved marker, with a new `disk_id` and a `defect` if the disk does not match it."""
-        try:
-            saved = msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
-        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        if (saved := self._read_file()) is None:
             return Marker(defect=f"{self._path.name} is missing or unreadable")
         sentinel_path = self._etcd_path / saved.sentinel_name
         if sentinel_path.exists() and sentinel_path.stat().st_ctime_ns == saved.sentinel_ctime_ns:
@@ -62,12 +60,17 @@ class MarkerStore:
     def save_marker(self, marker: Marker) -> None:
         """A crash or a full disk at any point leaves either the old or the new marker valid."""
         self._etcd_path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        sentinel_path = self._etcd_path / f"{_SENTINEL_PREFIX}{secrets.token_hex(8)}"
+        saved = self._read_file()
+        sentinel_name = _SENTINEL_NAMES[bool(saved and saved.sentinel_name == _SENTINEL_NAMES[0])]
+        sentinel_path = self._etcd_path / sentinel_name
         sentinel_path.touch()
         sync_path(sentinel_path)
         sync_path(self._etcd_path)
         saved = _MarkerFile(1, marker, sentinel_path.name, sentinel_path.stat().st_ctime_ns)
         write_file_durably(self._path, msgspec.json.encode(saved))
-        for path in self._etcd_path.glob(f"{_SENTINEL_PREFIX}*"):
-            if path != sentinel_path:
-                path.unlink()
+
+    def _read_file(self) -> _MarkerFile | None:
+        try:
+            return msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return None

@@ -41,7 +41,7 @@ class ChildProcess:
         self._lock_descriptor = lock_descriptor
         self._process: subprocess.Popen[bytes] | None = None
         self._start_count = 0
-        self._start_time = -float("inf")
+        self.start_time = -float("inf")
 
     @property
     def is_running(self) -> bool:
@@ -51,13 +51,13 @@ class ChildProcess:
     @property
     def may_start(self) -> bool:
         """Limits the rate at which a failing process restarts."""
-        return not self.is_running and time.monotonic() - self._start_time >= _MIN_START_INTERVAL_SECONDS
+        return not self.is_running and time.monotonic() - self.start_time >= _MIN_START_INTERVAL_SECONDS
 
     def get_report(self) -> ProcessReport:
         return ProcessReport(self._process.pid if self._process else None, self._start_count)
 
     def start(self, command: Sequence[str], environment: Mapping[str, str]) -> None:
-        self._start_time = time.monotonic()
+        self.start_time = time.monotonic()
         self._process = subprocess.Popen(
             command,
             env={**environment, PROCESS_NAME_VARIABLE: self.name},

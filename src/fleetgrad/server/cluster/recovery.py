@@ -59,7 +59,7 @@ def find_defect(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
 def find_archive_gap(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
     """Return why the replica must not vote until its archive is repaired, or an empty string."""
     if own.archive is None:
-        return "the archiver is not running yet"
+        return "the archiver is starting, or copying a peer's archive"
     trim_index = max(report.archive.trim_index for report in (own, *peers) if report.archive)
     if own.archive.head_index < max(trim_index, 1):
         return f"repairing the archive: head_index={own.archive.head_index}, trim_index={trim_index}"

@@ -1,0 +1,171 @@
+"""Bounded state: a month of versions in minutes, on a real three-replica cluster.
+
+The benchmark takes the learner's place and appends generated rounds of real size. Everything after the
+append is the product: etcd, trimming, the archivers, and the processes that follow the archives.
+"""
+
+import asyncio
+import contextlib
+import shutil
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from fleetgrad.bench.soak_study.rounds import RoundGenerator
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.server.cluster.connections import open_commit_log
+from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.commit_log import CommitLog, NoQuorumError
+
+_VERSIONS_PER_YEAR = 365.25 * 86_400 / 30
+_SAMPLE_COUNT = 10
+_MAX_ARCHIVE_LAG = 64
+_REPAIR_TIMEOUT_SECONDS = 7200.0
+_MEGABYTE = 1e6
+
+
+def _measure_megabytes(directory: Path) -> float:
+    total_bytes = 0
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):  # etcd purges old files meanwhile.
+            total_bytes += path.stat().st_size
+    return total_bytes / _MEGABYTE
+
+
+def _sample_resources(cluster: LocalCluster, rounds: RoundGenerator, phase: str) -> dict[str, Any]:
+    """Return each figure's maximum over the replicas. `memory` is the resident set of all processes."""
+    memory = [
+        {name: process.memory_info().rss / _MEGABYTE for name, process in cluster.list_processes(r).items()}
+        for r in cluster.names
+    ]
+    configs = cluster.configs.values()
+    return {
+        "phase": phase,
+        "version": rounds.state.version,
+        "memory_mb": max(sum(processes.values()) for processes in memory),
+        "etcd_memory_mb": max(processes["etcd"] for processes in memory),
+        "etcd_database_mb": max(_measure_megabytes(c.etcd_path / "member" / "snap") for c in configs),
+        "etcd_directory_mb": max(_measure_megabytes(c.etcd_path) for c in configs),
+        "archive_mb": max(c.archive_path.stat().st_size / _MEGABYTE for c in configs),
+    }
+
+
+async def _append_entry(log: CommitLog, index: int, entry: bytes) -> None:
+    while True:
+        with contextlib.suppress(NoQuorumError):
+            if not await log.append(index, entry):
+                raise FleetgradError(f"the log refused the only writer's entry at index={index}")
+            return
+
+
+async def _wait_for_archives(archives: list[Archive], index: int) -> None:
+    for archive in archives:
+        while archive.head_index < index:
+            if not archive.refresh():
+                await asyncio.sleep(0.01)
+
+
+def _open_archives(cluster: LocalCluster, stack: contextlib.ExitStack) -> list[Archive]:
+    paths = [config.archive_path for config in cluster.configs.values()]
+    return [stack.enter_context(contextlib.closing(Archive(path, read_only=True))) for path in paths]
+
+
+async def _write_history(
+    cluster: LocalCluster, version_count: int, paused_round_count: int, seed: int
+) -> tuple[RoundGenerator, list[dict[str, Any]], dict[int, bytes]]:
+    """Return the generator, the resource samples, and the policy digest of each sampled version."""
+    samples, digests = [], {}
+    with contextlib.ExitStack() as stack:
+        archives = _open_archives(cluster, stack)
+        rounds = RoundGenerator(archives[0].state, seed)
+        async with open_commit_log(cluster.configs[cluster.names[0]]) as log:
+
+            async def append_rounds(count: int, phase: str) -> None:
+                for _ in range(count):
+                    entry = rounds.create_round(is_paused=phase == "pause")
+                    await _append_entry(log, rounds.state.head_index, entry)
+                    await _wait_for_archives(archives, rounds.state.head_index - _MAX_ARCHIVE_LAG)
+                await _wait_for_archives(archives, rounds.state.head_index)
+                samples.append(_sample_resources(cluster, rounds, phase))
+                digests[rounds.state.version] = rounds.coefficients.digest
+
+            for index, entry in enumerate(rounds.create_enrolments(), 2):
+                await _append_entry(log, index, entry)
+            for sample_number in range(1, _SAMPLE_COUNT + 1):
+                await append_rounds(
+                    version_count * sample_number // _SAMPLE_COUNT - rounds.state.version, "training"
+                )
+                if sample_number == _SAMPLE_COUNT // 2:
+                    await append_rounds(paused_round_count, "pause")
+    return rounds, samples, digests
+
+
+def _check_archives(cluster: LocalCluster, rounds: RoundGenerator, digests: dict[int, bytes]) -> None:
+    with contextlib.ExitStack() as stack:
+        archives = _open_archives(cluster, stack)
+        asyncio.run(_wait_for_archives(archives, rounds.state.head_index))
+        for name, archive in zip(cluster.names, archives, strict=True):
+            if archive.head_hash != rounds.state.head_hash:
+                raise FleetgradError(f"{name} has another entry at head_index={archive.head_index}")
+            for version, digest in digests.items():
+                if archive.get_coefficients(version).digest != digest:
+                    raise FleetgradError(f"{name} returns wrong coefficients for version={version}")
+
+
+def _measure_restart(cluster: LocalCluster, names: list[str], wipes_disks: bool = False) -> float:
+    """Return the seconds from starting the killed replicas until they vote and serve."""
+    cluster.kill_replicas(*names)
+    for name in names if wipes_disks else ():
+        shutil.rmtree(cluster.configs[name].data_path)
+    start_time = time.monotonic()
+    for name in names:
+        cluster.start_replica(name)
+    cluster.wait_until_ready(timeout_seconds=_REPAIR_TIMEOUT_SECONDS)
+    return time.monotonic() - start_time
+
+
+def run_soak_benchmark(
+    version_count: int = 100_000, paused_round_count: int = 20_160, seed: int = 0
+) -> dict[str, Any]:
+    """Commit many versions with a week-long pause; report memory, disk growth and restart times."""
+    if version_count < _SAMPLE_COUNT or paused_round_count < 0:
+        raise InputError(
+            f"version_count={version_count} must be at least {_SAMPLE_COUNT}, and "
+            f"paused_round_count={paused_round_count} at least 0"
+        )
+    # The real learners follow the log, but their round never closes.
+    job = JobConfig(coordinator=CoordinatorConfig(round_seconds=86_400))
+    with (
+        tempfile.TemporaryDirectory() as temporary,
+        LocalCluster(Path(temporary) / "cluster", job) as cluster,
+    ):
+        start_time = time.monotonic()
+        rounds, samples, digests = asyncio.run(
+            _write_history(cluster, version_count, paused_round_count, seed)
+        )
+        write_seconds = time.monotonic() - start_time
+        restart_times = {
+            "replica_restart_seconds": max(_measure_restart(cluster, [name]) for name in cluster.names),
+            "cluster_restart_seconds": max(_measure_restart(cluster, cluster.names) for _ in range(3)),
+            "empty_disk_repair_seconds": _measure_restart(cluster, cluster.names[-1:], wipes_disks=True),
+        }
+        _check_archives(cluster, rounds, digests)
+    after_pause, last = samples[_SAMPLE_COUNT // 2], samples[-1]
+    bytes_per_version = (
+        (last["archive_mb"] - after_pause["archive_mb"])
+        * _MEGABYTE
+        / (last["version"] - after_pause["version"])
+    )
+    return {
+        "version_count": version_count,
+        "paused_round_count": paused_round_count,
+        "entries_per_second": rounds.state.head_index / write_seconds,
+        "archive_bytes_per_version": bytes_per_version,
+        "archive_gigabytes_per_year": bytes_per_version * _VERSIONS_PER_YEAR / 1e9,
+        **restart_times,
+        "samples": samples,
+    }

@@ -1,0 +1,179 @@
+"""The commit log, the election and the supervisor, on one running cluster per test process."""
+
+import asyncio
+import contextlib
+import signal
+import subprocess
+import sys
+
+import aiohttp
+import psutil
+import pytest
+
+from fleetgrad.config.replica import load_administrator_config
+from fleetgrad.errors import InputError
+from fleetgrad.server.cluster.connections import create_session, open_commit_log
+from fleetgrad.server.cluster.election import LearnerElection
+from fleetgrad.server.cluster.launcher import wait_for_exit
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, NoQuorumError, TrimmedError
+from fleetgrad.storage.etcd_wal import WalReader
+from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, wait_until
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with StorageCluster(tmp_path_factory.mktemp("log") / "cluster") as running_cluster:
+        yield running_cluster
+
+
+def test_exactly_one_of_concurrent_appends_wins(cluster):
+    index = len(cluster.committed) + 1
+    entries = {name: cluster.create_next_entry() for name in cluster.names}
+
+    async def append(name):
+        async with open_commit_log(cluster.configs[name]) as log:
+            return await log.append(index, entries[name], TIMEOUT_SECONDS)
+
+    async def append_all():
+        return await asyncio.gather(*map(append, cluster.names))
+
+    results = asyncio.run(append_all())
+    assert sorted(results) == [False, False, True]
+    assert asyncio.run(append_all()) == results
+    cluster.record_commit(entries[cluster.names[results.index(True)]])
+    cluster.assert_recovered()
+
+
+def test_append_refuses_a_gap_and_an_oversized_entry(cluster):
+    name, index = cluster.names[0], len(cluster.committed) + 1
+    assert not cluster.call_log(name, lambda log: log.append(index + 1, b"entry", TIMEOUT_SECONDS))
+    with pytest.raises(InputError, match=f"the limit is {MAX_ENTRY_BYTES}"):
+        cluster.call_log(name, lambda log: log.append(index, bytes(MAX_ENTRY_BYTES + 1)))
+    assert cluster.call_log(name, lambda log: log.confirm_head(TIMEOUT_SECONDS)) == index - 1
+
+
+def test_largest_entry_is_committed(cluster):
+    entry = cluster.create_next_entry(MAX_ENTRY_BYTES - 100)
+    index = len(cluster.committed) + 1
+    assert cluster.call_log(cluster.names[0], lambda log: log.append(index, entry, TIMEOUT_SECONDS))
+    cluster.record_commit(entry)
+    cluster.assert_recovered()
+
+
+def test_ambiguous_append_is_resolved_by_repeating_it(cluster):
+    name = cluster.find_etcd_leader()
+    others = [other for other in cluster.names if other != name]
+    entry, index = cluster.create_next_entry(), len(cluster.committed) + 1
+    for other in others:
+        cluster.signal_replica(other, signal.SIGSTOP)
+    try:
+        with pytest.raises(NoQuorumError):
+            cluster.call_log(name, lambda log: log.append(index, entry, 0.5))
+        with pytest.raises(NoQuorumError):
+            cluster.call_log(name, lambda log: log.confirm_head())
+    finally:
+        for other in others:
+            cluster.signal_replica(other, signal.SIGCONT)
+    assert cluster.call_log(others[0], lambda log: log.append(index, entry, TIMEOUT_SECONDS))
+    cluster.record_commit(entry)
+    cluster.assert_recovered()
+
+
+def test_confirmation_goes_through_raft_and_stores_nothing(cluster):
+    name = cluster.names[0]
+    wal = WalReader(cluster.configs[name].etcd_path)
+
+    async def confirm_repeatedly(log):
+        await log.confirm_head(TIMEOUT_SECONDS)
+        revision = (await log.etcd.get_status()).header.revision
+        _, last_index = wal.read_position().last_entry
+        assert {await log.confirm_head(TIMEOUT_SECONDS) for _ in range(20)} == {len(cluster.committed)}
+        assert (await log.etcd.get_status()).header.revision == revision
+        return last_index
+
+    last_index = cluster.call_log(name, confirm_repeatedly)
+    wait_until(lambda: wal.read_position().last_entry[1] >= last_index + 20)
+
+
+def test_log_is_trimmed_only_after_a_majority_of_archives_have_synced(cluster):
+    cluster.commit_entries(20)
+    cluster.wait_for_trim()
+    leader = cluster.find_etcd_leader()
+    others = [name for name in cluster.names if name != leader]
+    first_index = len(cluster.committed) + 1
+    for name in others:
+        cluster.signal_process(name, "archiver", signal.SIGSTOP)
+    cluster.commit_entries(20)
+
+    async def read_after_maintenance(log):
+        await asyncio.sleep(4.5)  # one maintenance interval, and the timeout for the paused archivers
+        return await log.read_entries(first_index, 100)
+
+    assert cluster.call_log(leader, read_after_maintenance) == cluster.committed[-20:]
+    for name in others:
+        cluster.signal_process(name, "archiver", signal.SIGCONT)
+    cluster.wait_for_trim()
+    with pytest.raises(TrimmedError):
+        cluster.call_log(leader, lambda log: log.read_entries(first_index, 1))
+    with pytest.raises(TrimmedError):
+        cluster.call_log(leader, lambda log: log.append(first_index, b"entry", TIMEOUT_SECONDS))
+
+
+@pytest.mark.parametrize("process_name", ["etcd", "archiver"])
+def test_leadership_moves_away_from_a_replica_that_cannot_commit(cluster, process_name):
+    with contextlib.ExitStack() as stack:
+        elections = {name: stack.enter_context(LearnerElection(c)) for name, c in cluster.configs.items()}
+
+        def list_leaders():
+            return [name for name, election in elections.items() if election.is_leader]
+
+        leader = wait_until(list_leaders)[0]
+        cluster.signal_process(leader, process_name, signal.SIGSTOP)
+        try:
+            wait_until(lambda: len(leaders := list_leaders()) == 1 and leaders != [leader])
+        finally:
+            cluster.signal_process(leader, process_name, signal.SIGCONT)
+    cluster.assert_recovered()
+
+
+def test_administrator_cannot_reach_internal_ports(cluster):
+    config = cluster.configs[cluster.names[0]]
+    address = config.address
+
+    async def fetch_statuses(credentials):
+        statuses = []
+        async with create_session(credentials) as session:
+            for port in (address.etcd_client_port, address.etcd_peer_port, address.supervisor_port):
+                with contextlib.suppress(aiohttp.ClientError):
+                    async with session.get(address.format_url(port) + "/version") as response:
+                        statuses.append(response.status)
+        return statuses
+
+    assert asyncio.run(fetch_statuses(config)) == [200, 200, 404]
+    assert asyncio.run(fetch_statuses(load_administrator_config(cluster.layout.directory))) == []
+
+
+def test_second_supervisor_is_refused(cluster):
+    command = [sys.executable, "-m", "fleetgrad", "replica", "--config", cluster.config_paths["replica-0"]]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1
+    assert "is in use by another replica" in result.stderr
+
+
+def test_killed_children_restart_and_die_with_their_supervisor(cluster):
+    name = cluster.names[1]
+    member_id = cluster.get_member_id(name)
+    for process_name in ("etcd", "archiver"):
+        cluster.signal_process(name, process_name, signal.SIGKILL)
+    cluster.wait_for_report(name, lambda report: all(p.start_count > 1 for p in report.processes.values()))
+    cluster.assert_recovered()
+    assert cluster.get_member_id(name) == member_id
+
+    children = psutil.Process(cluster.list_processes(name)["supervisor"].pid).children()
+    assert len(children) == 2
+    cluster.signal_process(name, "supervisor", signal.SIGKILL)
+    assert wait_for_exit(children, TIMEOUT_SECONDS) == []
+    cluster.start_replica(name)
+    cluster.assert_recovered()

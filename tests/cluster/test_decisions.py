@@ -1,0 +1,139 @@
+"""The recovery rules, markers and trimming rule, without processes."""
+
+import shutil
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.cluster.addresses import assign_addresses
+from fleetgrad.server.cluster.archiver_client import ArchiveStatus
+from fleetgrad.server.cluster.maintenance import compute_trim_index
+from fleetgrad.server.cluster.markers import Marker, MarkerStore, Progress
+from fleetgrad.server.cluster.recovery import Action, decide_start
+from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport
+from fleetgrad.storage.etcd_wal import LogPosition
+
+ARCHIVE = ArchiveStatus(head_index=100, head_hash=b"hash", trim_index=50)
+
+
+def create_report(name, last_entry=(2, 10), role=EtcdRole.STOPPED, archive=ARCHIVE, **marker_fields):
+    position = last_entry and LogPosition(*last_entry, last_entry)
+    return ReplicaReport(name, Marker(disk_id=name, **marker_fields), position, archive, role)
+
+
+def decide_action(own, *peers):
+    return decide_start(own, peers, 3).action
+
+
+def test_intact_disk_resumes_once_a_majority_answers():
+    assert decide_action(create_report("a")) is Action.WAIT
+    assert (
+        decide_action(create_report("a"), create_report("b", progress={"a": Progress(2, 10)}))
+        is Action.RESUME
+    )
+
+
+@pytest.mark.parametrize("record", [Progress(2, 11), Progress(3, 10)])
+def test_disk_behind_any_record_rejoins_only_through_a_quorum(record):
+    for own, peer in (
+        (create_report("a", progress={"a": record}), create_report("b")),
+        (create_report("a"), create_report("b", progress={"a": record})),
+    ):
+        assert decide_action(own, peer) is Action.WAIT
+        assert decide_action(own, peer, create_report("c")) is Action.WAIT
+        assert decide_action(own, replace(peer, etcd_role=EtcdRole.FOLLOWER)) is Action.REJOIN
+
+
+def test_archive_behind_the_trim_index_prevents_voting():
+    own = create_report("a", archive=ArchiveStatus(49, b"", 0))
+    assert decide_action(own, create_report("b", role=EtcdRole.LEADER)) is Action.WAIT
+
+
+def test_cluster_is_created_only_by_all_replicas_with_equal_archives_and_no_history():
+    a, b, c = (create_report(name, None) for name in "abc")
+    assert decide_action(a, b, c) is Action.CREATE
+    assert decide_action(a, b) is Action.WAIT
+    assert decide_action(a, b, replace(c, archive=replace(ARCHIVE, head_hash=b"other"))) is Action.WAIT
+    assert decide_action(a, b, create_report("c", None, progress={"b": Progress(2, 10)})) is Action.WAIT
+
+
+def test_founding_disk_may_create_its_member_once():
+    own = create_report("a", None)
+    assert decide_action(own, create_report("b", founding_disk_ids=["a", "b", "c"])) is Action.CREATE
+    assert decide_action(own, create_report("b", founding_disk_ids=["x", "b", "c"])) is Action.WAIT
+    peer = create_report("b", founding_disk_ids=["a", "b", "c"], progress={"a": Progress(2, 3)})
+    assert decide_action(own, peer) is Action.WAIT
+
+
+def test_suspect_disks_are_not_reinstated_below_a_recorded_commit():
+    reports = [create_report(name, defect="copied", progress={"a": Progress(2, 11)}) for name in "abc"]
+    decision = decide_start(reports[2], reports[:2], 3)
+    assert decision.action is Action.WAIT
+    assert "commit_index=11" in decision.reason
+
+
+DISKS = st.tuples(st.none() | st.tuples(st.integers(1, 3), st.integers(5, 9)), st.booleans())
+
+
+@settings(max_examples=300)
+@given(st.sampled_from([3, 5]).flatmap(lambda n: st.lists(DISKS, min_size=n, max_size=n)), st.randoms())
+def test_reinstatement_starts_exactly_a_majority_that_holds_the_highest_log(disks, generator):
+    reports = {
+        str(index): ReplicaReport(
+            str(index),
+            Marker(defect="copied" if is_suspect else "", progress={"0": Progress()}),
+            last_entry and LogPosition(last_entry[0], 5, last_entry),
+            ARCHIVE,
+        )
+        for index, (last_entry, is_suspect) in enumerate(disks)
+    }
+    started = set()
+    for _ in reports:
+        for name in generator.sample(sorted(reports), len(reports)):
+            peers = [report for report in reports.values() if report.name != name]
+            action = decide_start(reports[name], peers, len(disks)).action
+            assert action in (Action.WAIT, Action.RESUME)
+            if action is Action.RESUME:
+                started.add(name)
+                reports[name] = replace(reports[name], marker=replace(reports[name].marker, defect=""))
+
+    majority_count = len(disks) // 2 + 1
+    trusted = {str(index) for index, (entry, is_suspect) in enumerate(disks) if entry and not is_suspect}
+    last_entries = [entry for entry, _ in disks if entry]
+    if len(trusted) >= majority_count or len(last_entries) < majority_count:
+        assert started == trusted
+    else:
+        assert len(started) == majority_count
+        assert max(disks[int(name)][0] for name in started) == max(last_entries)
+
+
+@pytest.mark.parametrize(
+    ("archived_indexes", "majority_count", "expected"),
+    [([90, 20, 50], 2, 40), ([90], 2, 0), ([90, 5], 2, 0), ([90, 80, 30, 20], 3, 20)],
+)
+def test_trim_index_follows_the_slowest_archive_of_a_majority(archived_indexes, majority_count, expected):
+    assert compute_trim_index(archived_indexes, majority_count, retained_entry_count=10) == expected
+
+
+@pytest.mark.parametrize("subdirectory", ["", "etcd"])
+def test_marker_survives_a_restart_and_a_rename_but_not_a_copy(tmp_path, subdirectory):
+    replicas = tuple(assign_addresses(["a", "b", "c"], 7400, 1))
+    config = ReplicaConfig("replica-0", "0.0.0.0", 1, replicas, str(tmp_path / "data"))
+    marker = Marker(progress={"replica-1": Progress(3, 7)})
+    assert MarkerStore(config).load_marker().defect
+    MarkerStore(config).save_marker(marker)
+    path, moved_path = config.data_path / subdirectory, tmp_path / "moved"
+    path.rename(moved_path).rename(path)
+    assert MarkerStore(config).load_marker() == marker
+
+    ctime_ns = (config.data_path / "marker.json").stat().st_ctime_ns
+    while moved_path.touch() or moved_path.stat().st_ctime_ns == ctime_ns:  # until the next clock tick
+        pass
+    moved_path.unlink()
+    shutil.copytree(path.rename(moved_path), path)
+    loaded = MarkerStore(config).load_marker()
+    assert (loaded.defect, loaded.progress) == ("the etcd directory was copied or replaced", marker.progress)
+    assert loaded.disk_id != marker.disk_id
