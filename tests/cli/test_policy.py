@@ -9,7 +9,11 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
+from fleetgrad.policy.weights import compute_parameter_digest
 from fleetgrad.reports.export import export_policy
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.local import LocalCluster
+from tests.server.harness import JOB, enrol_wire_device
 
 
 def run_command(*arguments):
@@ -43,3 +47,17 @@ def test_export_converts_weights_to_onnx(file_options, tmp_path):
 def test_version_of_a_weights_file_is_refused(file_options):
     with pytest.raises(InputError, match="either --directory"):
         run_command("evaluate", *file_options, "--version", 3)
+
+
+@pytest.mark.cluster
+def test_export_returns_the_requested_version_of_a_live_cluster(tmp_path):
+    with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+        device = enrol_wire_device(AdminClient(cluster.layout.directory), "device")
+        version = device.wait_for_outcome(device.create_submission(0)).value
+        arguments = ["export", tmp_path / "policy.safetensors", "--directory", tmp_path / "cluster", "--json"]
+        latest, initial = (json.loads(run_command(*arguments, *extra)) for extra in ([], ["--version", 0]))
+        with pytest.raises(InputError, match="version=99 does not exist"):
+            run_command(*arguments, "--version", 99)
+    basis = create_basis(JOB.policy, create_task(JOB.environment))
+    assert latest["version"] == version == 1
+    assert latest["checksum"] != initial["checksum"] == compute_parameter_digest(basis.initial_parameters)
