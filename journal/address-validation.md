@@ -1,0 +1,34 @@
+# Long replies over UDP without a handshake
+
+## Problem
+
+A fetch is about 80 bytes and its reply about 900, or up to eight datagrams in a catch-up. An enrolled, compromised
+device could forge its source address and aim that at a victim. A handshake costs a round trip of up to 20 minutes.
+
+## Options (computed, for 15 fetches per hour)
+
+| Option | Amplification | Cost |
+|---|---|---|
+| QUIC's rule: at most three times the request | 3 | 6 KB of padding per hour |
+| Always pad the request to the reply's size | 1 | 18 KB per hour, and no reply of several datagrams |
+| A cookie bound to the address; without it, no more than the request | 1 | One round trip after each change of address |
+
+Chosen: the cookie, with padding as the agent's answer when its address changes on every exchange. The cookie
+covers the host but not the port, so NAT rebinding is free, and it expires after one to two days.
+
+First contact is not padded. A padded request buys one part, which is not a whole policy after the first block
+rotation, while the probes of an agent that does not know its round-trip time would each cost 2.5 KB. In a live run
+with 3,330 new agents there were 2.7 such refusals per agent, of 54 bytes each.
+
+## Several replies to one request
+
+One reply per request looked cleaner. But on a 600 s link 40% of updates span a rotation and need two datagrams,
+and a second round trip makes the gradient stale. Fragmenting in the transport loses all for one lost datagram. Each
+part is therefore a self-contained reply, which also makes a catch-up resumable.
+
+## Replays
+
+Random nonces with a cache of recent ones fail when an attacker cycles through more captured requests than the cache
+holds, and those replays would spend the victim's rate limit. A counter with a 64-request window does not have that
+fault. A replay spends no tokens and draws at most one 54-byte refusal per round, which carries the highest counter,
+so that a device that lost its state can continue.
