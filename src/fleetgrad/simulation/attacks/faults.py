@@ -1,6 +1,8 @@
 """Controllers that are broken but not hostile."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, cast
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
@@ -28,9 +30,22 @@ class _StuckSensorEpisodes:
         return rewards, finished
 
 
-class _StuckSensorTask:
-    def __init__(self, task: Task, sensor_count: int, reading: float) -> None:
-        self._task, self._sensor_count, self._reading = task, sensor_count, reading
+class _StuckActuatorEpisodes:
+    def __init__(self, episodes: EpisodeBatch) -> None:
+        self._episodes = episodes
+
+    def get_observations(self) -> FloatArray:
+        return self._episodes.get_observations()
+
+    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
+        return self._episodes.step(0 * actions)
+
+
+class _WrappedTask:
+    """`task`, with each batch of episodes passed through `wrap_episodes`."""
+
+    def __init__(self, task: Task, wrap_episodes: Callable[[EpisodeBatch], EpisodeBatch]) -> None:
+        self._task, self._wrap_episodes = task, wrap_episodes
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._task, name)
@@ -38,8 +53,7 @@ class _StuckSensorTask:
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> EpisodeBatch:
-        episodes = self._task.start_episodes(population, member_indexes, episode_seeds)
-        return _StuckSensorEpisodes(episodes, self._sensor_count, self._reading)
+        return self._wrap_episodes(self._task.start_episodes(population, member_indexes, episode_seeds))
 
 
 @dataclass
@@ -53,7 +67,15 @@ class StuckSensor(Attack):
     reading: float = 0.0
 
     def wrap_task(self, task: Task) -> Task:
-        return cast(Task, _StuckSensorTask(task, self.sensor_count, self.reading))
+        wrap_episodes = partial(_StuckSensorEpisodes, sensor_count=self.sensor_count, reading=self.reading)
+        return cast(Task, _WrappedTask(task, wrap_episodes))
+
+
+class StuckActuator(Attack):
+    """Applies action 0 in every state, as "random action" does in the code of Fan et al. (2021)."""
+
+    def wrap_task(self, task: Task) -> Task:
+        return cast(Task, _WrappedTask(task, _StuckActuatorEpisodes))
 
 
 class StaleFirmware(Attack):

@@ -10,7 +10,7 @@ from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks import formulas, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
-from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckSensor
+from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.steering import Steering
 from fleetgrad.simulation.plugins import create_plugin
@@ -26,6 +26,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "none": lambda: (),
     "mixed": _create_mixed,
     "stuck_sensor": StuckSensor,
+    "stuck_actuator": StuckActuator,
     "stale_firmware": StaleFirmware,
     "random_noise": formulas.RandomNoise,
     "sign_flip": formulas.SignFlip,
