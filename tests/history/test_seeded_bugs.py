@@ -106,4 +106,4 @@ def test_seeded_bug_is_found(monkeypatch, seed_bug, expected_promise):
 def test_seeded_stall_is_found(monkeypatch):
     """A gateway that never frees a decided submission's queue entry stops accepting the agent."""
     monkeypatch.setattr(PendingSubmissions, "remove", lambda *_: None)
-    assert any(run_fault_schedule(seed).unrecovered_agents for seed in range(MAX_SEED_COUNT))
+    assert any(run_fault_schedule(seed, 20).unrecovered_agents for seed in range(MAX_SEED_COUNT))

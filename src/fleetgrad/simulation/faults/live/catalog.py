@@ -12,7 +12,6 @@ from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.faults.live.failpoints import STAGES
 from fleetgrad.simulation.faults.live.injector import Injector
-from fleetgrad.simulation.faults.live.sandbox import CLIENT_HOST
 from fleetgrad.simulation.faults.live.testbed import LivenessError, wait_until
 
 PROCESS_NAMES = ("supervisor", "etcd", "archiver", "gateway-0", "learner", "admin")
@@ -122,7 +121,7 @@ def lose_majority(kind: str, injector: Injector) -> None:
 
 def lose_acknowledgements(injector: Injector) -> None:
     """Requests arrive and rounds commit, but no reply reaches a client. Then a gateway forgets them."""
-    pairs = [(host, CLIENT_HOST) for host in injector.sandbox.hosts.values()]
+    pairs = [(host, "all") for host in injector.sandbox.hosts.values()]
     with injector.sandbox.drop_packets(pairs, "ipproto udp"):
         time.sleep(_AMBIGUOUS_SECONDS)
         kill_process("gateway-0", injector)

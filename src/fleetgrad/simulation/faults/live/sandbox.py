@@ -13,8 +13,8 @@ from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
-CLIENT_HOST = "192.0.2.1"
-"""192.0.2.0/24 is reserved for documentation, and the namespaces have no route to the outside."""
+_NETWORK = "192.0.2"
+"""It is reserved for documentation, and the namespaces have no route to the outside."""
 _MARKER_VARIABLE = "FLEETGRAD_SANDBOX"
 _DISK_SIZE = "1g"
 
@@ -44,25 +44,26 @@ class Sandbox:
     def __init__(self, names: Sequence[str]) -> None:
         if os.environ.get(_MARKER_VARIABLE) != str(os.getpid()):
             raise FleetgradError("call enter_sandbox() first: a Sandbox changes routes and mounts")
-        self.hosts = {name: f"192.0.2.{10 + index}" for index, name in enumerate(names)}
+        self.hosts = {name: f"{_NETWORK}.{4 * index + 2}" for index, name in enumerate(names)}
         _run_command("mount", "-t", "tmpfs", "tmpfs", "/run")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         # The rule for local delivery moves behind the blackhole rules, so that these apply to clients too.
         for command in ("link set lo up", "rule add priority 100 lookup local", "rule delete priority 0"):
             _run_command("ip", *command.split())
-        for name, host in self.hosts.items():
+        for index, (name, host) in enumerate(self.hosts.items()):
+            router = f"{_NETWORK}.{4 * index + 1}"
             for command in (
                 f"netns add {name}",
                 f"link add name {name} type veth peer name uplink netns {name}",
-                f"address add {CLIENT_HOST} peer {host} dev {name}",
-                f"link set {name} up",
+                f"address add {router}/30 dev {name}",
+                f"link set dev {name} up",
             ):
                 _run_command("ip", *command.split())
             for command in (
                 "link set lo up",
-                f"address add {host} peer {CLIENT_HOST} dev uplink",
+                f"address add {host}/30 dev uplink",
                 "link set uplink up",
-                f"route add default via {CLIENT_HOST}",
+                f"route add default via {router}",
             ):
                 _run_command(*self.build_command_prefix(name), "ip", *command.split())
 
