@@ -1,5 +1,6 @@
 """`fleetgrad agents`: enrol, inspect and revoke devices."""
 
+import gc
 from collections import Counter
 from itertools import islice
 from pathlib import Path
@@ -47,7 +48,11 @@ def enrol_devices(
     as_json: JsonOption = False,
 ) -> None:
     """Add devices and update their labels. Repeating the command changes nothing."""
-    print_result(enrol_from_file(AdminClient(directory), file, output_directory, replace_keys), as_json)
+    gc.disable()  # collections would double the time to read a large file, which creates no cycles
+    try:
+        print_result(enrol_from_file(AdminClient(directory), file, output_directory, replace_keys), as_json)
+    finally:
+        gc.enable()
 
 
 @application.command("list")

@@ -14,12 +14,15 @@ from fleetgrad.agent.identity import Identity, ReplicaAddress, read_identity, wr
 from fleetgrad.config.tables import Table, read_table
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
+from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id, derive_public_key
 from fleetgrad.server.admin.devices import is_usable_public_key, validate_name_and_labels
 from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
 _WRITER_THREAD_COUNT = 8
+_MAX_UNSORTED_DEVICE_COUNT = 100_000
+"""Above this, devices are enrolled in agent ID order, so that each entry rewrites few pages of the archive's
+index instead of all of them (journal/admin-writes.md). Below it, they keep the order of the file."""
 
 
 class EnrolmentReport(msgspec.Struct, frozen=True):
@@ -139,6 +142,8 @@ def enrol_from_file(
     if keyless_devices and output_directory is not None:
         keys = Provisioner(client, output_directory).provision_devices([d.name for d in keyless_devices])
         changes += [Device(d.name, key, d.labels) for d, key in zip(keyless_devices, keys, strict=True)]
+    if len(changes) > _MAX_UNSORTED_DEVICE_COUNT:
+        changes.sort(key=lambda device: compute_agent_id(device.name))
     client.enrol_devices(changes)
     return EnrolmentReport(
         device_count=len(rows),

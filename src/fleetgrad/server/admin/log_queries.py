@@ -55,13 +55,9 @@ def _find_version_index(archive: Archive, version: int) -> int:
     raise InputError(f"version={version} does not exist; the latest is {archive.state.version}")
 
 
-def get_version_unix_time(archive: Archive, version: int) -> float:
-    return read_entry(archive, _find_version_index(archive, version)).unix_time
-
-
 def get_commit_unix_time(archive: Archive) -> float:
     """Return when the latest version was committed."""
-    return get_version_unix_time(archive, archive.state.version)
+    return read_entry(archive, _find_version_index(archive, archive.state.version)).unix_time
 
 
 def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:

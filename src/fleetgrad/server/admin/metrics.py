@@ -66,7 +66,7 @@ class ReplicaMetrics(Collector):
         yield _create_gauge(
             "archive_lag_entries", "Confirmed entries that the archive lacks.", self.archive_lag_entries
         )
-        yield _create_gauge("archive_bytes", "Size of the archive file.", self.archive_bytes)
+        yield _create_gauge("archive_bytes", "Size of the archive on disk.", self.archive_bytes)
         yield _create_gauge("disk_free_bytes", "Free space in the data directory.", self.disk_free_bytes)
 
     def _collect_gateway(self) -> Iterator[Metric]:

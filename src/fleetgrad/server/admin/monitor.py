@@ -134,7 +134,7 @@ class Monitor:
             revoked_count=device_counts[1],
             evaluated_return=points[-1].evaluated_return if points else None,
             thermostat_return=self._evaluator.thermostat_return,
-            archive_bytes=self._config.archive_path.stat().st_size,
+            archive_bytes=sum(path.stat().st_size for path in self._config.archive_path.parent.iterdir()),
             disk_free_bytes=shutil.disk_usage(self._config.data_path).free,
         )
         return 200, generate_latest(metrics)

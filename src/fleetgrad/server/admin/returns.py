@@ -1,5 +1,6 @@
 """The evaluated return of committed versions, on few episodes, for monitoring."""
 
+import bisect
 import logging
 import math
 import threading
@@ -8,13 +9,12 @@ from pathlib import Path
 
 import numpy as np
 
-from fleetgrad.coordinator.entries import decode_entry
 from fleetgrad.coordinator.genesis import read_job
 from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.server.admin.documents import ReturnPoint
-from fleetgrad.server.admin.log_queries import get_version_unix_time
+from fleetgrad.server.admin.log_queries import read_entry
 from fleetgrad.storage.archive import Archive
 
 EPISODE_COUNT = 256
@@ -25,17 +25,23 @@ _DUTY_CYCLE = 0.25
 logger = logging.getLogger(__name__)
 
 
-def sample_versions(archive: Archive) -> set[int]:
-    """Return versions spread over the whole log. The stride is a power of two, so samples stay valid."""
-    round_count = archive.state.round_index
-    stride = 2 ** math.ceil(math.log2(max(round_count / MAX_POINT_COUNT, 1)))
-    statement = "SELECT data FROM rounds JOIN entries USING (entry_index) WHERE round_index = ?"
-    versions = {0}
-    for round_index in range(0, round_count, stride):
-        [(data,)] = archive.connection.execute(statement, (round_index,)).fetchall()
-        if step := decode_entry(data).step:
-            versions.add(step.version)
-    return versions
+def _find_current_version(archive: Archive, entry_index: int) -> int:
+    """Return the latest version as of `entry_index`. Versions and their entry indexes rise together."""
+    statement = "SELECT entry_index FROM versions WHERE version >= ? ORDER BY version LIMIT 1"
+
+    def find_next_version_index(version: int) -> int:
+        return int(archive.connection.execute(statement, (version,)).fetchall()[0][0])
+
+    return bisect.bisect_right(range(1, archive.state.version + 1), entry_index, key=find_next_version_index)
+
+
+def sample_versions(archive: Archive) -> list[tuple[float, int]]:
+    """Return (unix_time, version) over the whole log. The stride is a power of two, so samples recur."""
+    stride = 2 ** math.ceil(math.log2(max(archive.head_index / MAX_POINT_COUNT, 1)))
+    return [
+        (read_entry(archive, index).unix_time, _find_current_version(archive, index))
+        for index in [*range(1, archive.head_index, stride), archive.head_index]
+    ]
 
 
 class ReturnEvaluator:
@@ -44,7 +50,7 @@ class ReturnEvaluator:
     def __init__(self, archive_path: Path) -> None:
         self.thermostat_return: float | None = None
         self.points: list[ReturnPoint] = []
-        """In version order. The list is replaced, never modified."""
+        """In log order. The list is replaced, never modified."""
         self._archive_path = archive_path
         self._is_requested = threading.Event()
         self._is_history_requested = False
@@ -68,17 +74,20 @@ class ReturnEvaluator:
         basis = create_basis(job.policy, task)
         episodes = np.arange(EPISODE_COUNT)
         self.thermostat_return = float(task.compute_baseline_returns(episodes, episodes)["thermostat"].mean())
+        returns: dict[int, float] = {}
         while self._is_requested.wait():
             self._is_requested.clear()
             archive.refresh()
-            sampled_versions = sample_versions(archive) | {archive.state.version}
-            versions = sampled_versions if self._is_history_requested else {archive.state.version}
+            samples = sample_versions(archive)
+            requested_samples = samples if self._is_history_requested else samples[-1:]
             self._is_history_requested = False
-            for version in sorted(versions.difference(p.version for p in self.points), reverse=True):
+            returns = {version: returns[version] for _, version in samples if version in returns}
+            for _, version in reversed(requested_samples):
                 start_time = time.thread_time()
-                parameters = basis.reconstruct(archive.get_coefficients(version))
-                returns = evaluate_returns(basis.spec, parameters, task, episodes, episodes)
-                point = ReturnPoint(version, get_version_unix_time(archive, version), float(returns.mean()))
-                retained_points = [p for p in self.points if p.version in sampled_versions]
-                self.points = sorted([*retained_points, point], key=lambda p: p.version)
+                if version not in returns:
+                    parameters = basis.reconstruct(archive.get_coefficients(version))
+                    returns[version] = float(
+                        evaluate_returns(basis.spec, parameters, task, episodes, episodes).mean()
+                    )
+                self.points = [ReturnPoint(v, t, returns[v]) for t, v in samples if v in returns]
                 time.sleep((time.thread_time() - start_time) * (1 / _DUTY_CYCLE - 1))

@@ -99,11 +99,12 @@ class AdminService:
             await asyncio.sleep(POLL_SECONDS)
 
     async def _commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
+        plan = None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
                 while True:
                     await self._wait_for_due_round()
-                    plan = await self._reader.run_query(plan_write, request)
+                    plan = await self._reader.run_query(plan_write, request, plan)
                     if plan.entry is None:
                         return plan.result
                     if await self._log.append(plan.result.head_index, plan.entry):

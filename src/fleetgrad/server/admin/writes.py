@@ -15,6 +15,8 @@ from fleetgrad.coordinator.entries import (
     OperatorPause,
     Reconfiguration,
     Revocation,
+    Rollback,
+    Round,
     encode_entry,
     hash_entry,
 )
@@ -31,6 +33,7 @@ class WritePlan(msgspec.Struct, frozen=True):
     result: documents.WriteResult
     entry: bytes | None = None
     """To be appended at `result.head_index`. None if the write is committed or changes nothing."""
+    body: EntryBody | None = None
 
 
 def _describe_write(archive: Archive, entry: Entry) -> documents.WriteResult:
@@ -94,16 +97,27 @@ def _create_body(
             return _create_reconfiguration(archive.state.config, request.settings)
 
 
-def plan_write(archive: Archive, request: api.WriteRequest) -> WritePlan:
+def _is_still_valid(plan: WritePlan, concurrent_entries: Sequence[Entry]) -> bool:
+    """Rounds change nothing that a body depends on, except the parent of a rollback."""
+    return not isinstance(plan.body, Rollback) and all(
+        isinstance(entry.body, Round) for entry in concurrent_entries if entry.index >= plan.result.head_index
+    )
+
+
+def plan_write(archive: Archive, request: api.WriteRequest, lost_plan: WritePlan | None = None) -> WritePlan:
+    """`lost_plan` is the attempt whose index another entry took. Reusing it makes the retry fast."""
     state, write_id = archive.state, request.write_id
     concurrent_entries = list(archive.iterate_entries(write_id.after_index + 1, state.head_index))
     for entry in concurrent_entries:
         if entry.commit_id == write_id.commit_id:
             return WritePlan(_describe_write(archive, entry))
-    body = _create_body(archive, request, concurrent_entries)
+    if lost_plan is not None and _is_still_valid(lost_plan, concurrent_entries):
+        body = lost_plan.body
+    else:
+        body = _create_body(archive, request, concurrent_entries)
     if body is None:
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0))
     entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body)
     data = encode_entry(entry)
     apply_entry(state, entry, hash_entry(data))  # an entry that archives reject would stop the log
-    return WritePlan(_describe_write(archive, entry), data)
+    return WritePlan(_describe_write(archive, entry), data, body)

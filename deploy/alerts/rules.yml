@@ -1,0 +1,135 @@
+# Prometheus alert rules. They expect one scrape job per cluster, whose name starts with "fleetgrad".
+# Check them with: promtool test rules deploy/alerts/tests.yml
+groups:
+  - name: fleetgrad
+    rules:
+      - alert: FleetgradNoQuorum
+        expr: max by (job) (fleetgrad_has_quorum) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica reaches a majority. Every agent is refused.
+          runbook: docs/runbook.md#fleetgradnoquorum
+
+      - alert: FleetgradReplicaDown
+        expr: up{job=~"fleetgrad.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          runbook: docs/runbook.md#fleetgradreplicadown
+
+      - alert: FleetgradReplicaNotReady
+        expr: fleetgrad_ready == 0 and on (job) max by (job) (fleetgrad_has_quorum) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve agents, although the cluster has a quorum."
+          runbook: docs/runbook.md#fleetgradreplicanotready
+
+      - alert: FleetgradRoundOverdue
+        expr: >-
+          min by (job) (fleetgrad_round_overdue_seconds) > 10
+          and max by (job) (fleetgrad_has_quorum) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has a quorum, but no learner closes the open round.
+          runbook: docs/runbook.md#fleetgradroundoverdue
+
+      - alert: FleetgradNoNewVersion
+        expr: >-
+          min by (job) (fleetgrad_commit_age_seconds / fleetgrad_round_seconds) > 60
+          unless on (job) fleetgrad_paused{cause="operator"}
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No version was committed for 60 rounds.
+          runbook: docs/runbook.md#fleetgradnonewversion
+
+      - alert: FleetgradLeftPaused
+        expr: max by (job) (fleetgrad_paused{cause="operator"}) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: An operator's pause has lasted a day.
+          runbook: docs/runbook.md#fleetgradleftpaused
+
+      - alert: FleetgradManyFiltered
+        expr: >-
+          sum by (job) (rate(fleetgrad_submissions_total{outcome="filtered"}[30m]))
+          / sum by (job) (rate(fleetgrad_submissions_total[30m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The filter refuses more than 10% of submissions.
+          runbook: docs/runbook.md#fleetgradmanyfiltered
+
+      - alert: FleetgradManyStale
+        expr: >-
+          sum by (job) (rate(fleetgrad_submissions_total{outcome="stale"}[30m]))
+          / sum by (job) (rate(fleetgrad_submissions_total[30m])) > 0.1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 10% of submissions are stale.
+          runbook: docs/runbook.md#fleetgradmanystale
+
+      - alert: FleetgradLabelExcluded
+        expr: >-
+          sum by (job, label, value) (increase(fleetgrad_label_submissions_total{outcome!="applied"}[2h]))
+          / sum by (job, label, value) (increase(fleetgrad_label_submissions_total[2h])) > 0.5
+          and avg by (job, label, value) (
+            sum without (outcome) (increase(fleetgrad_label_submissions_total[2h]))
+          ) >= 50
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most submissions with {{ $labels.label }}={{ $labels.value }} are refused."
+          runbook: docs/runbook.md#fleetgradlabelexcluded
+
+      - alert: FleetgradOverloaded
+        expr: >-
+          sum by (job, instance) (rate(fleetgrad_requests_total{result=~".*_overloaded"}[10m]))
+          / sum by (job, instance) (rate(fleetgrad_requests_total[10m])) > 0.2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds more than 20% of its requests."
+          runbook: docs/runbook.md#fleetgradoverloaded
+
+      - alert: FleetgradReturnBelowThermostat
+        expr: max by (job) (fleetgrad_evaluated_return - fleetgrad_thermostat_return) < 0
+        for: 2h
+        labels: {severity: critical}
+        annotations:
+          summary: The policy has been worse than a fixed thermostat for two hours.
+          runbook: docs/runbook.md#fleetgradreturnbelowthermostat
+
+      - alert: FleetgradReturnDropped
+        expr: >-
+          max by (job) (fleetgrad_evaluated_return - fleetgrad_thermostat_return)
+          < 0.8 * (
+            max by (job) (max_over_time((fleetgrad_evaluated_return - fleetgrad_thermostat_return)[24h:5m])) > 0
+          )
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: The gain over the thermostat is below 80% of its best value in 24 hours.
+          runbook: docs/runbook.md#fleetgradreturndropped
+
+      - alert: FleetgradEvaluationMissing
+        expr: fleetgrad_version unless fleetgrad_evaluated_return
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot evaluate the policy."
+          runbook: docs/runbook.md#fleetgradevaluationmissing
+
+      - alert: FleetgradDiskFilling
+        expr: fleetgrad_disk_free_bytes < 5e9 or predict_linear(fleetgrad_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GB free, or will be full within a week."
+          runbook: docs/runbook.md#fleetgraddiskfilling

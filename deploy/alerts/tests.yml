@@ -1,0 +1,71 @@
+# Each alert fires on its fault, and none fires on a healthy cluster.
+rule_files: [rules.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster with short pauses and some refusals
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_ready{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_version{job="fleetgrad"}', values: 0+2x200}
+      - {series: 'fleetgrad_round_seconds{job="fleetgrad"}', values: 30x200}
+      - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_commit_age_seconds{job="fleetgrad"}', values: 70x200}
+      - {series: 'fleetgrad_paused{job="fleetgrad", cause="too_few_agents"}', values: 1x200}
+      - {series: 'fleetgrad_submissions_total{job="fleetgrad", outcome="applied"}', values: 0+700x200}
+      - {series: 'fleetgrad_submissions_total{job="fleetgrad", outcome="filtered"}', values: 0+30x200}
+      - {series: 'fleetgrad_submissions_total{job="fleetgrad", outcome="stale"}', values: 0+30x200}
+      - {series: 'fleetgrad_label_submissions_total{job="fleetgrad", label="a", value="b", outcome="stale"}', values: 0+0.1x200}
+      - {series: 'fleetgrad_requests_total{job="fleetgrad", result="served"}', values: 0+1500x200}
+      - {series: 'fleetgrad_requests_total{job="fleetgrad", result="refused_overloaded"}', values: 0+10x200}
+      - {series: 'fleetgrad_evaluated_return{job="fleetgrad"}', values: -3+0.01x200}
+      - {series: 'fleetgrad_thermostat_return{job="fleetgrad"}', values: -2.7+0x200}
+      - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad"}', values: 100000000000-20000x200}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[200m])', eval_time: 200m, exp_samples: []}
+
+  - name: one fault per job
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad-a"}', values: 0x1500}
+      - {series: 'fleetgrad_ready{job="fleetgrad-a"}', values: 0x1500}
+      - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad-a"}', values: 0+60x1500}
+      - {series: 'up{job="fleetgrad-b"}', values: 0x1500}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad-c"}', values: 1x1500}
+      - {series: 'fleetgrad_ready{job="fleetgrad-c"}', values: 0x1500}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad-d"}', values: 1x1500}
+      - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad-d"}', values: 0+60x1500}
+      - {series: 'fleetgrad_commit_age_seconds{job="fleetgrad-e"}', values: 0+60x1500}
+      - {series: 'fleetgrad_round_seconds{job="fleetgrad-e"}', values: 30x1500}
+      - {series: 'fleetgrad_commit_age_seconds{job="fleetgrad-f"}', values: 0+60x1500}
+      - {series: 'fleetgrad_round_seconds{job="fleetgrad-f"}', values: 30x1500}
+      - {series: 'fleetgrad_paused{job="fleetgrad-f", cause="operator"}', values: 1x1500}
+      - {series: 'fleetgrad_submissions_total{job="fleetgrad-g", outcome="filtered"}', values: 0+10x1500}
+      - {series: 'fleetgrad_submissions_total{job="fleetgrad-h", outcome="stale"}', values: 0+10x1500}
+      - {series: 'fleetgrad_label_submissions_total{job="fleetgrad-i", label="a", value="b", outcome="filtered"}', values: 0+1x1500}
+      - {series: 'fleetgrad_requests_total{job="fleetgrad-j", result="dropped_overloaded"}', values: 0+10x1500}
+      - {series: 'fleetgrad_evaluated_return{job="fleetgrad-k"}', values: -3+0x1500}
+      - {series: 'fleetgrad_thermostat_return{job="fleetgrad-k"}', values: -2+0x1500}
+      - {series: 'fleetgrad_evaluated_return{job="fleetgrad-l"}', values: -1+0x1400 -1.5+0x100}
+      - {series: 'fleetgrad_thermostat_return{job="fleetgrad-l"}', values: -2+0x1500}
+      - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
+      - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 1490m
+        exp_samples:
+          - {labels: '{alertname="FleetgradNoQuorum", job="fleetgrad-a"}', value: 1}
+          - {labels: '{alertname="FleetgradReplicaDown", job="fleetgrad-b"}', value: 1}
+          - {labels: '{alertname="FleetgradReplicaNotReady", job="fleetgrad-c"}', value: 1}
+          - {labels: '{alertname="FleetgradRoundOverdue", job="fleetgrad-d"}', value: 1}
+          - {labels: '{alertname="FleetgradNoNewVersion", job="fleetgrad-e"}', value: 1}
+          - {labels: '{alertname="FleetgradLeftPaused", job="fleetgrad-f"}', value: 1}
+          - {labels: '{alertname="FleetgradManyFiltered", job="fleetgrad-g"}', value: 1}
+          - {labels: '{alertname="FleetgradManyStale", job="fleetgrad-h"}', value: 1}
+          - {labels: '{alertname="FleetgradLabelExcluded", job="fleetgrad-i"}', value: 1}
+          - {labels: '{alertname="FleetgradOverloaded", job="fleetgrad-j"}', value: 1}
+          - {labels: '{alertname="FleetgradReturnBelowThermostat", job="fleetgrad-k"}', value: 1}
+          - {labels: '{alertname="FleetgradReturnDropped", job="fleetgrad-l"}', value: 1}
+          - {labels: '{alertname="FleetgradEvaluationMissing", job="fleetgrad-m"}', value: 1}
+          - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}

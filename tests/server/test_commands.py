@@ -1,0 +1,238 @@
+"""The operator commands against one real cluster. Each test uses its own device names."""
+
+import base64
+import http.client
+import os
+import re
+import ssl
+import stat
+from pathlib import Path
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from fleetgrad.agent.identity import read_identity
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.messages import Fetch, OutcomeCode
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.cluster.tls import load_server_private_key
+from tests.server.harness import (
+    JOB,
+    WireDevice,
+    enrol_wire_device,
+    fetch_public_page,
+    run_command,
+    wait_until,
+)
+
+pytestmark = pytest.mark.cluster
+
+ROOT = Path(__file__).parents[2]
+KEYS = [bytes([index]) * 32 for index in range(2, 6)]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("commands") / "cluster", JOB) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def admin(cluster):
+    return AdminClient(cluster.layout.directory)
+
+
+@pytest.fixture
+def run(cluster):
+    return lambda *arguments: run_command(cluster.layout.directory, *arguments)
+
+
+def write_csv(tmp_path, text):
+    path = tmp_path / "devices.csv"
+    path.write_text(text, newline="")
+    return path
+
+
+def commit_version(admin, device):
+    outcome = device.wait_for_outcome(device.create_submission(admin.get_status().version))
+    assert outcome.code == OutcomeCode.APPLIED
+    return outcome.value
+
+
+def test_enrolment_is_idempotent_across_file_dialects_and_updates_labels(run, tmp_path):
+    clean = f"name,public_key,site\nenrol-a,{KEYS[0].hex()},Köln\nenrol-b,{KEYS[1].hex()},\n"
+    assert run("agents", "enrol", write_csv(tmp_path, clean))["added_count"] == 2
+    exported = (
+        f"\ufeffDevices 2027\r\n\r\nSite;Name;Public Key\r\nKöln; enrol-a ;{KEYS[0].hex().upper()}\r\n"
+        f";enrol-b;{base64.b64encode(KEYS[1]).decode()}\r\n;;\r\n"
+    )
+    assert run("agents", "enrol", write_csv(tmp_path, exported))["unchanged_count"] == 2
+    assert run("agents", "enrol", write_csv(tmp_path, "name,site\nenrol-b,Bonn\n"))["updated_count"] == 1
+    [device] = run("agents", "list", "--label", "site=Bonn")
+    assert (device["name"], device["public_key"]) == ("enrol-b", KEYS[1].hex())
+
+    rotated = write_csv(tmp_path, f"name,public_key\nenrol-a,{KEYS[2].hex()}\n")
+    with pytest.raises(InputError, match=r"line 2.*--replace-keys"):
+        run("agents", "enrol", rotated)
+    assert run("agents", "enrol", rotated, "--replace-keys")["updated_count"] == 1
+    assert run("agents", "show", "enrol-a")["public_key"] == KEYS[2].hex()
+
+
+@pytest.mark.parametrize(
+    ("row", "expected_message"),
+    [
+        (f"b,{'00' * 32}", "usable X25519"),
+        ("b,1.5E+63", "usable X25519"),
+        (f"b,{KEYS[0].hex()}", "also the key of 'invalid-a'"),
+        (f"invalid-a,{KEYS[1].hex()}", "line 2 has another key"),
+        (f",{KEYS[1].hex()}", "printable characters"),
+        (f"b\x1b[2J,{KEYS[1].hex()}", "printable characters"),
+        ("b,", "--output-directory"),
+    ],
+)
+def test_invalid_row_is_named_and_nothing_is_enrolled(run, admin, tmp_path, row, expected_message):
+    path = write_csv(tmp_path, f"name,public_key\ninvalid-a,{KEYS[0].hex()}\n{row}\n")
+    with pytest.raises(InputError, match=rf"devices\.csv, line 3, .*{expected_message}"):
+        run("agents", "enrol", path)
+    assert admin.find_devices(["invalid-a"]) == {}
+
+
+def test_private_key_column_is_refused_without_quoting_it(run, tmp_path):
+    with pytest.raises(InputError, match="column 'private_key' would be stored as a label") as error:
+        run("agents", "enrol", write_csv(tmp_path, f"name,Private Key\na,{KEYS[0].hex()}\n"))
+    assert KEYS[0].hex() not in str(error.value)
+
+
+def test_generated_key_works_until_it_is_rotated_and_is_never_logged(run, admin, cluster, tmp_path):
+    name, replica = "../generated", admin.replicas[0]
+    arguments = (
+        "agents",
+        "enrol",
+        write_csv(tmp_path, f"name\n{name}\n"),
+        "--output-directory",
+        tmp_path / "a",
+    )
+    assert run(*arguments)["provisioned_count"] == 1
+    [path] = (tmp_path / "a").iterdir()
+    identity = read_identity(path)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    assert (run(*arguments)["unchanged_count"], read_identity(path)) == (1, identity)
+    old_device = WireDevice(admin, name, identity.private_key)
+    old_device.wait_for_reply(replica, fetch=Fetch(0))
+
+    with pytest.raises(InputError, match="exists"):
+        run("agents", "rotate-key", name, "--output-directory", tmp_path / "a")
+    run("agents", "rotate-key", name, "--output-directory", tmp_path / "b")
+    new_key = read_identity(tmp_path / "b" / path.name).private_key
+    WireDevice(admin, name, new_key).wait_for_reply(replica, fetch=Fetch(0))
+    assert old_device.send_request(replica, fetch=Fetch(0)) is None
+
+    admin.get_server_key(includes_private_key=True)
+    logs = "".join(log.read_text() for log in cluster.layout.directory.glob("*/replica.log"))
+    assert "exported the server key" in logs
+    for key in (identity.private_key, new_key, load_server_private_key(cluster.configs[replica.name])):
+        assert not any(text in logs for text in (key.hex(), base64.b64encode(key).decode(), repr(key)[2:12]))
+
+
+def test_enrolment_above_the_entry_limit_and_revocation_by_label(run, admin):
+    devices = [
+        Device(f"bulk-{i}", os.urandom(32), {"batch": str(i % 2), "x": "x" * 50}) for i in range(12_000)
+    ]
+    assert (admin.enrol_devices(devices), admin.enrol_devices(devices)) == (12_000, 0)
+    with pytest.raises(InputError, match="'bulk-x' is not enrolled"):
+        run("agents", "revoke", "bulk-0", "bulk-x")
+    assert run("agents", "revoke", "bulk-1")["revoked_count"] == 1
+    result = run("agents", "revoke", "--label", "batch=1", "--reason", "recall")
+    assert result == {"revoked_count": 5999, "already_revoked_count": 1}
+    listed = run("agents", "list", "--label", f"x={'x' * 50}", "--limit", 20_000)
+    assert [device["is_revoked"] for device in listed] == [False, True] * 6000
+    assert run("training", "audit")[0]["details"] == "bulk-3, bulk-5, bulk-7 and 5996 more; recall"
+
+
+def test_submission_can_be_traced_from_its_version_and_its_device(run, admin):
+    version = commit_version(admin, enrol_wire_device(admin, "traced"))
+    [submission] = run("versions", "show", version)["submissions"]
+    assert (submission["name"], submission["sequence"], submission["outcome"]) == ("traced", 1, "applied")
+    assert [outcome["version"] for outcome in run("agents", "outcomes", "traced")] == [version]
+    assert run("agents", "show", "traced")["recent_outcomes"] == {"applied": 1}
+    versions = run("versions", "list", "--limit", 1000)
+    assert [summary["version"] for summary in versions] == list(range(version, -1, -1))
+    report = run("versions", "verify")
+    assert (report["is_valid"], report["log"]["version"], len(report["replicas"])) == (True, version, 3)
+    with pytest.raises(InputError, match=f"version={version + 1} does not exist"):
+        run("versions", "show", version + 1)
+
+
+def test_pause_holds_submissions_and_rollback_makes_them_stale(run, admin):
+    device = enrol_wire_device(admin, "rolled-back")
+    good_version, bad_version = commit_version(admin, device), commit_version(admin, device)
+    good_digest = admin.get_coefficients(good_version).coefficients.digest
+    assert admin.get_coefficients().coefficients.digest != good_digest
+
+    run("training", "pause", "--reason", "audit")
+    submission = device.create_submission(bad_version)
+    device.wait_for_reply(admin.replicas[0], submission=submission)
+    paused_status = admin.get_status()
+    wait_until(lambda: admin.get_status().round_index > paused_status.round_index + 1)
+    assert (paused_status.pause_reason, admin.get_status().version) == ("operator: audit", bad_version)
+    assert device.query_outcome(admin.replicas[0], submission).code == OutcomeCode.PAUSED
+
+    assert run("training", "rollback", good_version)["version"] == bad_version + 1
+    run("training", "resume")
+    part = device.wait_for_reply(admin.replicas[1], fetch=Fetch(bad_version)).part
+    assert (part.target_version, part.policy_digest) == (bad_version + 1, good_digest)
+    assert device.wait_for_outcome(submission).code == OutcomeCode.STALE
+    assert commit_version(admin, device) == bad_version + 2
+    actions = [entry["action"] for entry in run("training", "audit", "--limit", 4)]
+    assert actions == ["resume", "rollback", "pause", "enrol"]
+
+
+def test_configuration_is_validated_and_committed(run):
+    assert run("training", "configure", "max_version_lag=900")["max_version_lag"] == 900
+    for setting, expected_message in (
+        ("max_lag=3", "unknown field `max_lag`"),
+        ("round_seconds=nan", "round_seconds"),
+        ("rotation_versions=5", "below max_version_lag"),
+        ("time_scale=2", "fixed"),
+        ("max_version_lag", "key=value"),
+    ):
+        with pytest.raises(InputError, match=expected_message):
+            run("training", "configure", setting)
+    assert run("training", "configure")["max_version_lag"] == 900
+
+
+def test_admin_and_internal_ports_require_a_certificate(admin):
+    replica = admin.replicas[0]
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    for port in (replica.admin_port, replica.gateway_ports[0]):
+        connection = http.client.HTTPSConnection(replica.host, port, context=context, timeout=60)
+        with pytest.raises((ssl.SSLError, ConnectionResetError, BrokenPipeError)):
+            connection.request("GET", "/v1/status")
+            connection.getresponse()
+    assert fetch_public_page(replica, "/v1/admin")[0] == 404
+
+
+def test_metrics_cover_the_alert_rules_and_the_manual_and_name_no_device(admin):
+    replica = admin.replicas[0]
+    version = commit_version(admin, enrol_wire_device(admin, "measured"))
+    assert fetch_public_page(replica, "/healthz") == (200, "alive\n")
+    wait_until(lambda: fetch_public_page(replica, "/readyz") == (200, "serving\n"))
+
+    def fetch_current_metrics():
+        text = fetch_public_page(replica, "/metrics")[1]
+        expected_lines = (
+            "\nfleetgrad_evaluated_return -",
+            f"\nfleetgrad_version {version}.0\n",
+            "has_quorum 1.0",
+        )
+        return all(line in text for line in expected_lines) and text
+
+    text = wait_until(fetch_current_metrics)
+    assert "measured" not in text
+    families = list(text_string_to_metric_families(text))
+    names = {family.name + "_total" * (family.type == "counter") for family in families}
+    assert set(re.findall(r"fleetgrad_\w+", (ROOT / "deploy/alerts/rules.yml").read_text())) <= names
+    assert set(re.findall(r"fleetgrad_\w+", (ROOT / "docs/monitoring.md").read_text())) == names

@@ -1,0 +1,154 @@
+import asyncio
+import threading
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer as LocalServer
+
+from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Revocation
+from fleetgrad.coordinator.manifest import decode_manifest
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.server.cluster.connections import create_document_response
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH
+from fleetgrad.server.learner import candidates, service
+from fleetgrad.server.learner.worker import StepError, StepWorker
+from tests.coordinator.harness import Client, Coordinator, ThresholdLearner
+from tests.server.harness import MemoryLog, await_condition, find_free_port, run_in_background
+
+
+class CountingLearner(ThresholdLearner):
+    step_count = 0
+
+    def before_step(self):
+        pass
+
+    def compute_step(self, context, batch):
+        self.step_count += 1
+        self.before_step()
+        return super().compute_step(context, batch)
+
+
+class Replica:
+    """A learner service whose gateways hold one submission of each of five agents."""
+
+    def __init__(self, path):
+        self.coordinator = Coordinator(path=path, round_seconds=0.05)
+        for client in self.coordinator.clients:
+            client.submit(client.create_submission())
+        self.log = MemoryLog(self.coordinator.archive)
+        self.learner = CountingLearner()
+        self.election = SimpleNamespace(is_leader=True)
+        self._follower = ArchiveFollower(path)
+        self._service = service.LearnerService(self._follower, self.log, self, StepWorker(path, self.learner))
+
+    async def collect_candidates(self, state):
+        return self.coordinator.list_candidates()
+
+    def close_rounds(self, round_count=1):
+        async def run_service():
+            async with run_in_background(
+                self._follower.poll_archive(), self._service.close_rounds(self.election)
+            ):
+                await await_condition(lambda: self.coordinator.state.round_index >= round_count)
+
+        try:
+            asyncio.run(run_service())
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from None
+        return list(self.coordinator.archive.iterate_rounds(0))
+
+    def interrupt_append(self, body):
+        self.log.interruptions.append(lambda: self.coordinator.commit(body))
+
+
+@pytest.fixture
+def replica(tmp_path):
+    return Replica(tmp_path / "archive.sqlite")
+
+
+def test_enrolments_that_win_the_index_cause_no_second_step(replica):
+    for index in range(3):
+        replica.interrupt_append(Enrolment([Client(replica.coordinator, f"new-{index}").device]))
+    first_round = replica.close_rounds()[0]
+    assert (first_round.step.version, first_round.row_count, replica.learner.step_count) == (1, 5, 1)
+
+
+def test_revocation_that_wins_the_index_removes_its_agent_from_the_step(replica):
+    replica.interrupt_append(Revocation([2]))
+    assert [record.agent_index for record in decode_manifest(replica.close_rounds()[0].manifest)] == [
+        1,
+        3,
+        4,
+        5,
+    ]
+
+
+def test_pause_that_wins_the_index_discards_the_step(replica):
+    replica.interrupt_append(OperatorPause("audit"))
+    first_round = replica.close_rounds()[0]
+    assert (first_round.step, first_round.pause_reason) == (None, "operator: audit")
+
+
+def test_round_of_another_learner_discards_the_step(replica):
+    replica.log.interruptions.append(replica.coordinator.close_round)
+    assert [body.row_count for body in replica.close_rounds(2)[:2]] == [5, 0]
+
+
+def test_ambiguous_append_commits_once(replica):
+    replica.log.ambiguous_append_count = 2
+    assert [body.row_count for body in replica.close_rounds(2)[:2]] == [5, 0]
+    assert (replica.coordinator.state.version, replica.learner.step_count) == (1, 1)
+
+
+def test_failing_step_first_gives_way_and_then_pauses_without_applying_anything(replica):
+    replica.learner.before_step = lambda: 1 / 0
+    with pytest.raises(StepError):
+        replica.close_rounds()
+    assert replica.coordinator.state.round_index == 0
+    first_round = replica.close_rounds()[0]
+    assert first_round.pause_reason.startswith("step_failed: ZeroDivisionError")
+    assert {record.code for record in decode_manifest(first_round.manifest)} == {OutcomeCode.SUPERSEDED}
+
+
+def test_stalled_step_times_out(replica, monkeypatch):
+    monkeypatch.setattr(service, "MIN_STEP_TIMEOUT_SECONDS", 0.1)
+    release = threading.Event()
+    replica.learner.before_step = release.wait
+    try:
+        with pytest.raises(service.StepTimeoutError):
+            replica.close_rounds()
+    finally:
+        release.set()
+
+
+def test_collector_proceeds_without_dead_and_frozen_gateways_and_returns_to_a_recovered_one():
+    state = Coordinator().state
+
+    async def run_test():
+        is_thawed = asyncio.Event()
+
+        async def serve_candidates(request):
+            agent_index = int(request.match_info["index"])
+            if agent_index == 2:
+                await is_thawed.wait()
+            return create_document_response([Candidate(agent_index, 1, 0, b"", b"")])
+
+        async def wait_for_agents(expected_indexes):
+            async with asyncio.timeout(60):
+                while {c.agent_index for c in await collector.collect_candidates(state)} != expected_indexes:
+                    pass
+
+        application = web.Application()
+        application.router.add_post("/{index}" + CANDIDATES_PATH, serve_candidates)
+        async with LocalServer(application) as server, aiohttp.ClientSession() as session:
+            urls = [f"http://127.0.0.1:{find_free_port()}", *(str(server.make_url(f"/{i}")) for i in (2, 1))]
+            collector = candidates.CandidateCollector(session, urls)
+            await wait_for_agents({1})
+            is_thawed.set()
+            await wait_for_agents({1, 2})
+
+    asyncio.run(run_test())

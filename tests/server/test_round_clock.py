@@ -1,0 +1,51 @@
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.server.round_clock import RoundClock
+from tests.coordinator.harness import Coordinator
+
+UNIX_TIME = 1_800_000_000.0
+
+
+@pytest.fixture
+def state():
+    return replace(Coordinator().state, round_unix_time=UNIX_TIME, next_close_seconds=30.0)
+
+
+@pytest.mark.parametrize(("elapsed_seconds", "expected_seconds"), [(10, 20), (10**6, 0), (-(10**6), 30)])
+def test_restart_uses_the_timestamp_only_within_one_round(state, elapsed_seconds, expected_seconds):
+    assert RoundClock(state, 500.0, UNIX_TIME + elapsed_seconds).close_time == 500 + expected_seconds
+
+
+def test_observed_round_ignores_the_wall_clock_and_follows_time_scale(state):
+    state = replace(state, config=replace(state.config, time_scale=60))
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    clock.observe_state(replace(state, round_index=1, next_close_seconds=24.0), 7.0, UNIX_TIME + 10**6)
+    assert clock.close_time == pytest.approx(7.4)
+
+
+def test_admin_entry_does_not_move_the_close(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    clock.observe_state(replace(state, head_index=9), 12.0, UNIX_TIME + 12)
+    assert clock.close_time == 30
+
+
+def test_shorter_configured_round_takes_effect_in_the_open_round(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    clock.observe_state(replace(state, config=replace(state.config, round_seconds=2)), 1.0, UNIX_TIME)
+    assert clock.close_time == 3
+
+
+def test_step_and_commit_latency_do_not_accumulate(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    for round_index in range(1, 101):
+        now = clock.close_time + 0.8
+        close_time = clock.choose_next_close_time(state, now)
+        clock.set_close_time(round_index, close_time)
+        state = replace(state, round_index=round_index, next_close_seconds=close_time - now)
+        clock.observe_state(state, now + 0.1, UNIX_TIME)
+    assert clock.close_time == 101 * 30
+
+
+def test_outage_is_followed_by_a_whole_round(state):
+    assert RoundClock(state, 0.0, UNIX_TIME).choose_next_close_time(state, 1000.0) == 1030

@@ -1,0 +1,138 @@
+import asyncio
+import contextlib
+import socket
+
+import pytest
+
+from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
+from fleetgrad.server.gateway.http import HttpTransport
+from fleetgrad.server.gateway.udp import serve_udp
+from tests.server.harness import await_condition, find_free_port, run_in_background
+
+HOST = "127.0.0.1"
+
+
+def format_request(body, extra_header=b""):
+    return b"POST /v1/exchange HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s" % (
+        extra_header,
+        len(body),
+        body,
+    )
+
+
+class HttpServer:
+    """Echoes a datagram twice, drops `drop`, and holds `hold`."""
+
+    def __init__(self):
+        self.port = find_free_port()
+        self.held_senders = []
+        self._writers = []
+
+    def _receive(self, datagram, host, send, has_connection):
+        assert (host, has_connection) == (HOST, True)
+        if datagram == b"hold":
+            self.held_senders.append(send)
+        else:
+            send([] if datagram == b"drop" else [datagram] * 2)
+
+    @contextlib.asynccontextmanager
+    async def run_transport(self, max_connection_count=10, idle_timeout_seconds=600):
+        transport = HttpTransport(self._receive, max_connection_count, idle_timeout_seconds)
+        async with run_in_background(transport.serve_connections(HOST, self.port)):
+            yield
+            for writer in self._writers:
+                writer.close()
+
+    async def send_bytes(self, data):
+        while True:
+            with contextlib.suppress(ConnectionRefusedError):
+                reader, writer = await asyncio.open_connection(HOST, self.port)
+                self._writers.append(writer)
+                writer.write(data)
+                return reader
+
+
+async def read_until_closed(reader):
+    with contextlib.suppress(ConnectionResetError):
+        return await asyncio.wait_for(reader.read(), 60)
+    return b""
+
+
+def test_http_response_has_only_the_required_header():
+    async def run_test():
+        server = HttpServer()
+        async with server.run_transport():
+            reader = await server.send_bytes(format_request(b"abc"))
+            assert await reader.readuntil(b"\r\n\r\n") == b"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n"
+            assert await reader.readexactly(10) == b"\x03\x00abc" * 2
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_status"),
+    [
+        (format_request(b"drop"), 403),
+        (format_request(bytes(MAX_DATAGRAM_SIZE)), 200),
+        (format_request(bytes(MAX_DATAGRAM_SIZE + 2)), 413),
+        (format_request(b"abc", b"X: " + b"x" * 2000 + b"\r\n"), 400),
+        (format_request(b"abc", b"X: x\r\n" * 50), 400),
+        (b"GET /v1/exchange HTTP/1.1\r\nHost: a\r\n\r\n", 405),
+        (b"\x00\x01 not HTTP\r\n\r\n", 400),
+    ],
+    ids=["dropped", "full", "oversized", "long_header", "many_headers", "method", "not_http"],
+)
+def test_http_status(request_bytes, expected_status):
+    async def run_test():
+        server = HttpServer()
+        async with server.run_transport():
+            assert (
+                int((await (await server.send_bytes(request_bytes)).readline()).split()[1]) == expected_status
+            )
+
+    asyncio.run(run_test())
+
+
+def test_incomplete_requests_time_out_but_a_waiting_exchange_does_not():
+    async def run_test():
+        server = HttpServer()
+        async with server.run_transport(idle_timeout_seconds=0.5):
+            waiting_reader = await server.send_bytes(format_request(b"hold"))
+            await await_condition(lambda: server.held_senders)
+            readers = [await server.send_bytes(format_request(b"abc")[:size]) for size in (0, 10, -1)]
+            assert [await read_until_closed(reader) for reader in readers] == [b""] * 3
+            server.held_senders[0]([b"x"])
+            assert await waiting_reader.readline() == b"HTTP/1.1 200 OK\r\n"
+
+    asyncio.run(run_test())
+
+
+def test_connection_limit_evicts_idle_connections_and_then_refuses():
+    async def run_test():
+        server = HttpServer()
+        async with server.run_transport(max_connection_count=2):
+            idle_reader = await server.send_bytes(b"POST")
+            for held_count in (1, 2):
+                await server.send_bytes(format_request(b"hold"))
+                await await_condition(lambda count=held_count: len(server.held_senders) == count)
+            assert await read_until_closed(idle_reader) == b""
+            assert (await read_until_closed(await server.send_bytes(b""))).startswith(b"HTTP/1.1 503")
+
+    asyncio.run(run_test())
+
+
+def test_udp_replies_to_the_sender_and_keeps_an_oversized_datagram_oversized():
+    def receive(datagram, host, send, has_connection):
+        send([f"{len(datagram) > MAX_DATAGRAM_SIZE} {host} {has_connection}".encode()])
+
+    async def run_test():
+        port, loop = find_free_port(socket.SOCK_DGRAM), asyncio.get_running_loop()
+        async with run_in_background(serve_udp(HOST, port, receive)):
+            await asyncio.sleep(0)  # the server binds in its first step
+            with socket.socket(type=socket.SOCK_DGRAM) as client:
+                client.setblocking(False)
+                for size, expected_reply in ((MAX_DATAGRAM_SIZE, b"False"), (9000, b"True")):
+                    client.sendto(bytes(size), (HOST, port))
+                    assert await loop.sock_recv(client, 100) == expected_reply + b" 127.0.0.1 False"
+
+    asyncio.run(run_test())
