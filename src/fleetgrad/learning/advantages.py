@@ -5,6 +5,10 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.trajectories import Trajectories
 
+_FOLD_COUNT = 4
+_RIDGE = 10.0
+"""In steps: observations are of order one."""
+
 
 def compute_discounted_sums(values: FloatArray, discount: float) -> FloatArray:
     """Return the sum over later steps h >= t of discount^(h - t) * values[:, h]."""
@@ -16,17 +20,45 @@ def compute_discounted_sums(values: FloatArray, discount: float) -> FloatArray:
     return sums
 
 
-def compute_advantages(trajectories: Trajectories, discount: float) -> FloatArray:
-    """Return one weight per (episode, step), zero in the padding, with a sum of squares of one.
+def compute_return_residuals(trajectories: Trajectories, discount: float) -> FloatArray:
+    """Return each step's return minus a baseline, with shape (episodes, steps) and zero in the padding.
 
-    The normalization makes an honest gradient's covariance about the Fisher matrix, whatever the scale of
-    the rewards and the number of steps. The weights are all zero if the episodes' returns do not differ.
+    The baseline is the mean return at that step plus a ridge regression on the observation, scaled by two
+    powers of the remaining time. It is fitted on other episodes only, so it adds no bias.
     """
     active = trajectories.active
+    episode_count, step_count, observation_size = trajectories.observations.shape
     returns = compute_discounted_sums(trajectories.rewards * active, discount)
-    advantages = (returns - returns.sum(axis=0) / np.maximum(active.sum(axis=0), 1)) * active
-    norm = np.linalg.norm(advantages)
-    if not norm > 1e-9 * np.linalg.norm(returns):
-        return np.zeros(active.shape, np.float32)
-    weights: FloatArray = (advantages / norm).astype(np.float32)
-    return weights
+    remaining = np.linspace(1, 0, step_count, endpoint=False)[:, None]
+    # Columns: the features, the return, then 1. Episode e is in fold e % _FOLD_COUNT; the padding is zero.
+    table = np.zeros((episode_count + -episode_count % _FOLD_COUNT, step_count, 2 * observation_size + 2))
+    rows = table[:episode_count]
+    np.multiply(trajectories.observations, remaining, out=rows[..., :observation_size])
+    np.multiply(trajectories.observations, remaining**0.3, out=rows[..., observation_size:-2])
+    rows[..., -2], rows[..., -1] = returns, 1
+    rows[~active] = 0
+    folds = table.reshape(-1, _FOLD_COUNT, *table.shape[1:]).swapaxes(0, 1)
+    samples = folds.reshape(_FOLD_COUNT, -1, table.shape[2])
+    # The statistics of all other folds are the total minus the fold's own.
+    sums, moments = folds.sum(axis=1), samples.mT @ samples
+    sums, moments = sums.sum(axis=0) - sums, moments.sum(axis=0) - moments
+    means = sums / np.maximum(sums[..., -1:], 1)
+    moments -= sums.mT @ means
+    ridge = _RIDGE * np.eye(2 * observation_size)
+    slopes = np.linalg.solve(moments[:, :-2, :-2] + ridge, moments[:, :-2, -2:-1])
+    weights = np.concatenate([-slopes, np.ones((_FOLD_COUNT, 1, 1))], axis=1)
+    residuals = (folds[..., :-1] @ weights[:, None]) - (means[..., :-1] @ weights)[:, None]
+    residuals = residuals.swapaxes(0, 1).reshape(-1, step_count)[:episode_count]
+    # Rounding error must not become a direction when all episodes have the same rewards.
+    is_significant = np.abs(residuals) > 1e-9 * np.abs(returns).max()
+    return np.where(active & is_significant, residuals, 0.0)
+
+
+def compute_advantages(trajectories: Trajectories, discount: float) -> FloatArray:
+    """Return `compute_return_residuals` with a sum of squares of one, unless they are all zero.
+
+    The normalization makes an honest gradient's covariance about the Fisher matrix, whatever the scale of
+    the rewards and the number of steps.
+    """
+    residuals = compute_return_residuals(trajectories, discount)
+    return (residuals / (float(np.linalg.norm(residuals)) or 1.0)).astype(np.float32)

@@ -13,7 +13,7 @@ from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.policy.spec import PolicySpec
 
-_MAX_BATCH_ACTIVATIONS = 2**25
+_MAX_BATCH_ACTIVATIONS = 2**22
 """Bounds the float32 activations that one batch of episodes keeps for the backward pass."""
 
 
@@ -21,15 +21,22 @@ def compute_full_gradient(
     spec: PolicySpec, parameters: FloatArray, trajectories: Trajectories, *, discount: float
 ) -> FloatArray:
     """Return the ascent direction over all parameters from one controller's episodes under `parameters`."""
+    return compute_weighted_score(spec, parameters, trajectories, compute_advantages(trajectories, discount))
+
+
+def compute_weighted_score(
+    spec: PolicySpec, parameters: FloatArray, trajectories: Trajectories, weights: FloatArray
+) -> FloatArray:
+    """Return the sum over episodes and steps of `weights` times the gradient of the log probability."""
     observations = trajectories.select_active_steps(trajectories.observations)
     if trajectories.activations:
         activations = [observations, *map(trajectories.select_active_steps, trajectories.activations)]
     else:
         activations = compute_activations(split_layers(spec, parameters), observations)
     samples = trajectories.select_active_steps(trajectories.samples)
-    advantages = trajectories.select_active_steps(compute_advantages(trajectories, discount))
     scores = create_head(spec).compute_scores(activations[-1], samples)
-    return compute_parameter_gradient(spec, parameters, activations, advantages[:, None] * scores)
+    scores *= trajectories.select_active_steps(weights)[:, None]
+    return compute_parameter_gradient(spec, parameters, activations, scores)
 
 
 def compute_block_gradients(

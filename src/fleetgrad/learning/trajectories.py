@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.task import Population, Task
+from fleetgrad.envs.task import EpisodeBatch, Population, Task
 from fleetgrad.policy.heads import SampleArray, create_head
 from fleetgrad.policy.network import compute_activations, split_layers
 from fleetgrad.policy.spec import PolicySpec
@@ -52,9 +52,17 @@ def collect_trajectories(
     """Run `episode_count` independent episodes per member. Member i has the i-th run of episodes."""
     row_members = np.repeat(np.asarray(member_indexes, np.int64), episode_count)
     batch = task.start_episodes(population, row_members, rng.integers(2**31, size=len(row_members)))
+    return run_episodes(spec, parameters, batch, task.horizon, rng)
+
+
+def run_episodes(
+    spec: PolicySpec, parameters: FloatArray, batch: EpisodeBatch, horizon: int, rng: np.random.Generator
+) -> Trajectories:
+    """Run `batch` to its end. The noise of a (row, step) depends only on `rng`, not on `parameters`."""
     head = create_head(spec)
     layers = split_layers(spec, parameters)
-    shape = (len(row_members), task.horizon)
+    observations = batch.get_observations()
+    shape = (len(observations), horizon)
     sizes = (spec.observation_size, *spec.hidden_sizes, spec.action_size)
     activations = [np.zeros((*shape, size), np.float32) for size in sizes]
     is_discrete = spec.action_kind == "discrete"
@@ -62,17 +70,18 @@ def collect_trajectories(
     rewards = np.zeros(shape, np.float32)
     active = np.zeros(shape, bool)
     rows: slice | IntArray = slice(None)
-    for step in range(task.horizon):
-        step_activations = compute_activations(layers, batch.get_observations()[rows])
+    for step in range(horizon):
+        step_activations = compute_activations(layers, observations[rows])
         for history, values in zip(activations, step_activations, strict=True):
             history[rows, step] = values
-        samples[rows, step] = head.draw_samples(step_activations[-1], rng)
+        samples[:, step] = head.draw_samples(activations[-1][:, step], rng)
         active[rows, step] = True
         rewards[:, step], finished = batch.step(head.convert_to_actions(samples[:, step]))
         if finished.all():
             break
         if finished.any():
             rows = np.flatnonzero(~finished)
+        observations = batch.get_observations()
     steps = np.s_[:, : step + 1]
     return Trajectories(
         activations[0][steps],

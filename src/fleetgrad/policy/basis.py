@@ -7,13 +7,21 @@ every block. For row j = group * block_count + r and neuron i:
     weight[j, i] = initial[j, i] + scale[l] * sign[j, i] * lattice_step
                    * sum over blocks b of (-1)^popcount(b & r) * coefficient[b][l, group, i]
 
-    scale[l] = 1 / sqrt(min(rows, block_count)), divided by sqrt(rows) in the output layer
+    scale[l] = 1 / sqrt(min(rows, block_count)), times OUTPUT_SCALE / sqrt(rows) in the output layer
 
 The Walsh matrix is invertible, so the blocks together span every parameter. A coefficient changes one neuron
 only, so the Jacobian of the output with respect to a block costs one matrix product per layer.
 
-Parameter p of the flat vector takes output p of SplitMix64(seed): `sign` is -1 if bit 0 is set, and
-`initial` is gain * sqrt(3 / rows) * ((word >> 40) / 2^23 - 1), with the gains below.
+Parameter p of the flat vector takes output p of SplitMix64(seed). `sign` is -1 if bit 0 is set. Its draw is
+u = (word >> 40) / 2^23 - 1 in the bias row and u * sqrt(3 / rows) elsewhere. Hidden neurons 2k and 2k + 1 are
+partners; an observation, the bias and an unpaired last neuron are their own partners. Then `initial[j, i]` is
+
+    hidden layer, even i:  draw[j, i]
+    hidden layer, odd i:   draw[partner(j), i - 1]
+    output layer:          (draw[j, i] - draw[partner(j), i]) / sqrt(2)
+
+Partners have equal activations and opposite output weights, so version 0 outputs zero although its output
+weights are large. Large output weights keep the hidden layers' changes small, and so the steps nearly linear.
 """
 
 import math
@@ -27,8 +35,7 @@ from fleetgrad.policy.generator import generate_words
 from fleetgrad.policy.network import split_layers
 from fleetgrad.policy.spec import PolicySpec
 
-HIDDEN_GAIN = 1.5
-OUTPUT_GAIN = 0.25
+OUTPUT_SCALE = 4.0
 
 
 def compute_walsh_signs(block_indexes: Sequence[int], row_count: int) -> FloatArray:
@@ -37,23 +44,34 @@ def compute_walsh_signs(block_indexes: Sequence[int], row_count: int) -> FloatAr
     return np.where(parities, -1.0, 1.0)
 
 
+def _generate_initial_parameters(spec: PolicySpec, draws: FloatArray) -> FloatArray:
+    """Turn uniform `draws` in [-1, 1) into the initial parameters, in place."""
+    for layer_index, layer in enumerate(split_layers(spec, draws)):
+        layer[:-1] *= math.sqrt(3 / len(layer))
+        partners = np.arange(len(layer))
+        if layer_index > 0:
+            partners[: (len(layer) - 1) // 2 * 2] ^= 1
+        if layer_index < len(spec.hidden_sizes):
+            layer[:, 1::2] = layer[partners, :-1:2]
+        else:
+            layer[:] = (layer - layer[partners]) / math.sqrt(2)
+    return draws
+
+
 class BlockBasis:
     """Maps integer coefficients to parameters, and full gradients to one block."""
 
     def __init__(self, spec: PolicySpec, initial_parameters: FloatArray | None = None) -> None:
         self.spec = spec
         words = generate_words(spec.seed, spec.parameter_count)
-        uniform = (words >> 40) / 2**23 - 1
         scaled_signs = np.where(words & 1, -1.0, 1.0)
-        layers = zip(split_layers(spec, uniform), split_layers(spec, scaled_signs), strict=True)
-        for layer_index, (initial, signs) in enumerate(layers):
-            row_count = len(initial)
-            is_output = layer_index == len(spec.hidden_sizes)
-            initial *= (OUTPUT_GAIN if is_output else HIDDEN_GAIN) * math.sqrt(3 / row_count)
-            signs /= math.sqrt(min(row_count, spec.block_count) * (row_count if is_output else 1))
-        self.initial_parameters = np.array(
-            uniform if initial_parameters is None else initial_parameters, np.float32
-        )
+        layers = split_layers(spec, scaled_signs)
+        for layer in layers:
+            layer /= math.sqrt(min(len(layer), spec.block_count))
+        layers[-1] *= OUTPUT_SCALE / math.sqrt(len(layers[-1]))
+        if initial_parameters is None:
+            initial_parameters = _generate_initial_parameters(spec, (words >> 40) / 2**23 - 1)
+        self.initial_parameters = np.array(initial_parameters, np.float32)
         if self.initial_parameters.shape != (spec.parameter_count,):
             raise ValueError(
                 f"initial_parameters has shape {self.initial_parameters.shape}, "

@@ -28,7 +28,7 @@ class PolicySpec:
     gradient_bits: int
     initial_weights_digest: str = ""
     """Hexadecimal digest of imported initial parameters; empty if they come from `seed`."""
-    action_std: float = 0.3
+    action_std: float = 0.15
     """Standard deviation of the exploration noise on continuous actions."""
 
     @cached_property
