@@ -16,8 +16,10 @@ from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, STATUS_PATH, CandidateQuery, GatewayStatus
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
-MIN_CONFIRMATION_INTERVAL_SECONDS = 0.025
+CONFIRMATION_INTERVAL_SECONDS = 0.1
 """Each confirmation is a synced write on a majority of replicas, so requests share them."""
+MIN_CONFIRMATION_INTERVAL_SECONDS = 0.025
+"""The limit to which a scaled clock shortens the interval."""
 IDLE_CONFIRMATION_INTERVAL_SECONDS = 0.5
 """Without requests, confirmations continue, so that waiting exchanges learn of a lost majority."""
 QUORUM_TIMEOUT_SECONDS = 1.5
@@ -56,11 +58,14 @@ class GatewayService:
             self._has_requests.set()
 
     async def serve_batches(self) -> None:
+        interval_seconds = max(
+            CONFIRMATION_INTERVAL_SECONDS / max(self._time_scale, 1), MIN_CONFIRMATION_INTERVAL_SECONDS
+        )
         while True:
             start_time = time.monotonic()
             self._has_requests.clear()
             await self._serve_batch()
-            await asyncio.sleep(start_time + MIN_CONFIRMATION_INTERVAL_SECONDS - time.monotonic())
+            await asyncio.sleep(start_time + interval_seconds - time.monotonic())
             if self._refusal_reason is None:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(self._has_requests.wait(), IDLE_CONFIRMATION_INTERVAL_SECONDS)
