@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import contextlib
+import gc
 import datetime
 import json
 import logging
@@ -62,6 +63,9 @@ def run_process(replica_name: str, process_name: str, serve: Callable[[], Corout
             await task
 
     configure_logging(replica_name, process_name)
+    # Sessions and pending submissions are many, long-lived and acyclic. At the default threshold the cyclic
+    # collector scans them again and again.
+    gc.set_threshold(100_000)
     try:
         uvloop.run(serve_until_signal())
     except Exception:
