@@ -55,6 +55,8 @@ from fleetgrad.protocol.messages import (
 MAX_UNCONFIRMED_REQUESTS = 20_000
 _COOKIE_LIFETIME_ROUNDS = 2880
 _MAX_PACING_SECONDS = 30.0
+_HELD_CODES = (OutcomeCode.PENDING, OutcomeCode.PAUSED)
+_UNDECODED_REQUEST = Request(b"", 0)
 
 Send = Callable[[list[bytes]], None]
 """Called exactly once per received datagram, with its replies. No replies means that it is dropped."""
@@ -71,6 +73,8 @@ class Exchange:
     cookie: bytes
     is_address_validated: bool
     request: Request
+    digest: bytes = b""
+    """Of the submission, once it is computed."""
 
 
 class Gateway:
@@ -112,9 +116,7 @@ class Gateway:
             self._drop(send, "dropped_unauthenticated")
             return
         cookie = self._create_cookie(session, host)
-        exchange = Exchange(
-            session, nonce, send, len(datagram), cookie, has_connection, Request(b"", counter)
-        )
+        exchange = Exchange(session, nonce, send, len(datagram), cookie, has_connection, _UNDECODED_REQUEST)
         if not session.accept_counter(counter):
             self._refuse_once_per_round(exchange, RefusalReason.REPLAYED, now)
         elif not session.take_token(now, self._pacing_seconds):
@@ -202,16 +204,16 @@ class Gateway:
         if session.is_revoked and submission is None and not request.queries:
             self._refuse(exchange, RefusalReason.REVOKED)
             return
-        schedule = self._create_schedule(session, now)
-        outcomes = [self._find_outcome(session, schedule, q.sequence, q.digest) for q in request.queries]
+        outcomes = [self._find_outcome(session, query.sequence, query.digest) for query in request.queries]
         if submission is not None:
-            outcome = self._accept_submission(session, schedule, submission)
+            exchange.digest = exchange.digest or submission.compute_digest()
+            outcome = self._accept_submission(session, submission, exchange.digest)
             key = (session.agent_index, submission.sequence)
-            is_pending = outcome.code in (OutcomeCode.PENDING, OutcomeCode.PAUSED)
-            if request.waits_for_outcome and is_pending and key not in self._waiting:
+            if request.waits_for_outcome and outcome.code in _HELD_CODES and key not in self._waiting:
                 self._waiting[key] = (outcome.value, exchange)
                 return
             outcomes.append(outcome)
+        schedule = self._create_schedule(session, now)
         reply = Reply(exchange.cookie, schedule, exchange.is_address_validated, outcomes=tuple(outcomes))
         if request.recovers_sequence:
             reply.highest_sequence = max(
@@ -251,22 +253,21 @@ class Gateway:
             tuple(slot_rounds),
         )
 
-    def _accept_submission(self, session: Session, schedule: Schedule, submission: Submission) -> Outcome:
+    def _accept_submission(self, session: Session, submission: Submission, digest: bytes) -> Outcome:
         spec = self._committed.state.spec
         for block_index, gradient in submission.gradients.items():
             if block_index >= spec.block_count or not is_valid_encoding(spec, gradient):
                 return Outcome(submission.sequence, OutcomeCode.MALFORMED)
-        digest = submission.compute_digest()
         if outcome := self._find_terminal_outcome(session, submission.sequence, digest):
             return outcome
         self.pending.add(session.agent_index, submission, digest)
-        outcome = self._find_pending_outcome(session, schedule, submission.sequence, digest)
+        outcome = self._find_pending_outcome(session, submission.sequence, digest)
         return outcome or Outcome(submission.sequence, OutcomeCode.OVERLOADED)
 
-    def _find_outcome(self, session: Session, schedule: Schedule, sequence: int, digest: bytes) -> Outcome:
+    def _find_outcome(self, session: Session, sequence: int, digest: bytes) -> Outcome:
         return (
             self._find_terminal_outcome(session, sequence, digest)
-            or self._find_pending_outcome(session, schedule, sequence, digest)
+            or self._find_pending_outcome(session, sequence, digest)
             or Outcome(sequence, OutcomeCode.UNKNOWN)
         )
 
@@ -278,14 +279,17 @@ class Gateway:
             return Outcome(sequence, OutcomeCode.CONFLICT)
         return Outcome(sequence, decision.code, decision.version)
 
-    def _find_pending_outcome(
-        self, session: Session, schedule: Schedule, sequence: int, digest: bytes
-    ) -> Outcome | None:
+    def _find_pending_outcome(self, session: Session, sequence: int, digest: bytes) -> Outcome | None:
         queue_index = self.pending.find_queue_index(session.agent_index, sequence, digest)
         if queue_index is None:
             return None
-        code = OutcomeCode.PAUSED if self._committed.state.pause_reason else OutcomeCode.PENDING
-        return Outcome(sequence, code, schedule.slot_rounds[queue_index])
+        state = self._committed.state
+        slot_rounds = self._slots.list_slot_rounds(
+            session.agent_index, state.window, state.round_index, queue_index + 1
+        )
+        return Outcome(
+            sequence, OutcomeCode.PAUSED if state.pause_reason else OutcomeCode.PENDING, slot_rounds[-1]
+        )
 
     def _create_cookie(self, session: Session, host: str, age: int = 0) -> bytes:
         """Return the token whose echo proves that the agent receives what is sent to `host`."""

@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
-from operator import attrgetter
 
 import numpy as np
 from scipy.special import bdtrc
@@ -52,13 +51,15 @@ def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> i
 def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
     """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
     state = committed.state
-    by_key = {(c.agent_index, c.sequence): c for c in sorted(candidates, key=attrgetter("digest"))}
-    undecided_keys = by_key.keys() - committed.find_decided_keys(list(by_key))
+    by_key = {(c.agent_index, c.sequence): c for c in candidates}
+    keys = sorted(by_key)  # in order, the index lookups touch each page once
+    decided_keys = committed.find_decided_keys(keys)
+    undecided_keys = [key for key in keys if key not in decided_keys]
     revoked = committed.find_revoked({agent_index for agent_index, _ in undecided_keys})
     rows: dict[int, Candidate] = {}
     stale: list[Candidate] = []
     stale_counts: Counter[int] = Counter()
-    for key in sorted(undecided_keys):
+    for key in undecided_keys:
         candidate = by_key[key]
         agent_index = candidate.agent_index
         if agent_index in revoked or candidate.base_version > state.version:

@@ -51,17 +51,19 @@ class _Reader:
         self._data = data
         self._offset = 0
 
+    def _advance(self, size: int) -> int:
+        """Pass over a field of `size` bytes, and return its offset."""
+        offset = self._offset
+        if offset + size > len(self._data):
+            raise DecodeError(f"message of {len(self._data)} bytes ends in the field at offset={offset}")
+        self._offset = offset + size
+        return offset
+
     def read_bytes(self, size: int) -> bytes:
-        data = self._data[self._offset : self._offset + size]
-        if len(data) != size:
-            raise DecodeError(
-                f"message of {len(self._data)} bytes ends in the field at offset={self._offset}"
-            )
-        self._offset += size
-        return data
+        return self._data[self._advance(size) : self._offset]
 
     def read_fields(self, layout: struct.Struct) -> tuple[Any, ...]:
-        return layout.unpack(self.read_bytes(layout.size))
+        return layout.unpack_from(self._data, self._advance(layout.size))
 
     def read_remainder(self) -> bytes:
         return self._data[self._offset :]
