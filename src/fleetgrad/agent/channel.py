@@ -1,5 +1,6 @@
-"""Requests in flight: sealing, matching replies, timeouts and the byte budget."""
+"""Requests in flight: sealing, matching replies, cookies, timeouts and the byte budget."""
 
+import math
 import os
 import random
 from dataclasses import dataclass, field
@@ -7,7 +8,7 @@ from typing import NamedTuple
 
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS, Link
-from fleetgrad.agent.meter import ByteMeter
+from fleetgrad.agent.meter import HOUR_SECONDS, ByteMeter
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document
 from fleetgrad.protocol.codec import DecodeError, decode_reply, encode_request
@@ -19,10 +20,18 @@ from fleetgrad.protocol.envelope import (
     compute_agent_id,
     read_request_nonce,
 )
-from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, Refusal, RefusalReason, Reply, Request
+from fleetgrad.protocol.messages import (
+    EMPTY_COOKIE,
+    MAX_DATAGRAM_SIZE,
+    Refusal,
+    RefusalReason,
+    Reply,
+    Request,
+)
 
 _MAX_REPLY_SIZE_WITHOUT_PART = 200
-_UNVALIDATED_COUNT_FOR_PADDING = 2
+_REJECTED_COOKIE_COUNT_FOR_PADDING = 2
+_PERMANENT_REASONS = (RefusalReason.INCOMPATIBLE, RefusalReason.MALFORMED, RefusalReason.REVOKED)
 
 
 class Overhead(NamedTuple):
@@ -33,7 +42,10 @@ class Overhead(NamedTuple):
 
 
 UDP_IPV4_OVERHEAD = Overhead(per_datagram=28, per_exchange=0)
-HTTP_IPV4_OVERHEAD = Overhead(per_datagram=2, per_exchange=850)
+UDP_IPV6_OVERHEAD = Overhead(per_datagram=48, per_exchange=0)
+HTTP_IPV4_OVERHEAD = Overhead(per_datagram=54, per_exchange=640)
+"""One TCP connection per exchange, without retransmissions. See journal/transport.md."""
+HTTP_IPV6_OVERHEAD = Overhead(per_datagram=74, per_exchange=840)
 
 
 class Transmission(NamedTuple):
@@ -44,7 +56,7 @@ class Transmission(NamedTuple):
 @dataclass(slots=True)
 class SentRequest:
     request: Request
-    base: Policy
+    base: Policy | None
     """The policy that the request's fetch names as its base."""
     replica_index: int
     sent_time: float
@@ -58,45 +70,52 @@ class Channel:
     def __init__(self, identity: Identity, overhead: Overhead, rng: random.Random) -> None:
         self.link = Link(len(identity.replicas), rng)
         self.meter = ByteMeter()
-        self.counter = 0
+        self.max_part_bytes = MAX_DATAGRAM_SIZE + overhead.per_datagram
         self._agent_id = compute_agent_id(identity.name)
         self._keys = SessionKeys.derive_for_agent(identity.private_key, identity.server_public_key)
         self._overhead = overhead
         self._sent: dict[bytes, SentRequest] = {}
+        self._counter = 0
+        self._cookie = EMPTY_COOKIE
+        self._rejected_cookie_count = 0
+        # Requests that were in flight together fail together, and count as one event.
+        self._counter_at_link_event = self._counter_at_cookie_event = 0
 
     @property
     def next_timeout_time(self) -> float:
-        return min([sent.timeout_time for sent in self._sent.values()], default=float("inf"))
+        return min([sent.timeout_time for sent in self._sent.values()], default=math.inf)
 
-    def send(self, request: Request, base: Policy, byte_limit: float, now: float) -> Transmission | None:
+    @property
+    def pads_fetches(self) -> bool:
+        """True if the address changes too often for cookies. A request as large as its reply needs none."""
+        return self._rejected_cookie_count >= _REJECTED_COOKIE_COUNT_FOR_PADDING
+
+    def seal_request(
+        self, request: Request, base: Policy | None, byte_limit: float, now: float
+    ) -> Transmission | None:
         """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
-        request.counter, request.cookie = self.counter + 1, self.link.cookie
+        request.counter, request.cookie = (self._counter + 1) % 2**32, self._cookie
         plaintext = encode_request(request)
         reserved_bytes = _MAX_REPLY_SIZE_WITHOUT_PART + self._overhead.per_datagram
         if request.fetch is not None:
-            reserved_bytes = request.fetch.part_count * (MAX_DATAGRAM_SIZE + self._overhead.per_datagram)
-            if self.link.unvalidated_count >= _UNVALIDATED_COUNT_FOR_PADDING:
-                # The address changes too often for cookies. A request as large as its reply needs none.
+            reserved_bytes = request.fetch.part_count * self.max_part_bytes
+            if self.pads_fetches:
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
         if self.meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
             return None
-        self.counter += 1
-        self.meter.record(sent_bytes, now)
+        self._counter = request.counter
+        self.meter.record_bytes(sent_bytes, now)
         self.meter.reserved_bytes += reserved_bytes
-        nonce = os.urandom(NONCE_SIZE)
+        nonce, replica_index = os.urandom(NONCE_SIZE), self.link.replica_index
         timeout_time = now + self.link.timeout_seconds
-        self._sent[nonce] = SentRequest(
-            request, base, self.link.replica_index, now, timeout_time, reserved_bytes
-        )
-        return Transmission(
-            self.link.replica_index, self._keys.seal_request(self._agent_id, nonce, plaintext)
-        )
+        self._sent[nonce] = SentRequest(request, base, replica_index, now, timeout_time, reserved_bytes)
+        return Transmission(replica_index, self._keys.seal_request(self._agent_id, nonce, plaintext))
 
-    def receive(self, datagram: bytes, now: float) -> tuple[SentRequest, Reply | Refusal] | None:
+    def open_reply(self, datagram: bytes, now: float) -> tuple[SentRequest, Reply | Refusal] | None:
         """Return an authentic reply with its request, or None for anything else, duplicates included."""
         received_bytes = len(datagram) + self._overhead.per_datagram
-        self.meter.record(received_bytes, now)
+        self.meter.record_bytes(received_bytes, now)
         nonce = read_request_nonce(datagram)
         sent = self._sent.get(nonce)
         if sent is None:
@@ -105,58 +124,84 @@ class Channel:
             reply = decode_reply(self._keys.open_reply(datagram))
         except (EnvelopeError, DecodeError):
             return None
-        part = reply.part if isinstance(reply, Reply) else None
         if isinstance(reply, Refusal) and reply.reason == RefusalReason.REPLAYED:
-            # If the network duplicated the request, the real reply is still to come.
-            self.counter = max(self.counter, reply.value)
-            return None
+            if reply.value <= self._counter:
+                return None  # the network may have duplicated the request: its real reply is still to come
+            self._counter = reply.value
+        part = reply.part if isinstance(reply, Reply) else None
         if part is not None and part.part_index in sent.received_parts:
             return None
         if not sent.received_parts:
-            self.link.record_round_trip(now - sent.sent_time)
-            self.link.cookie = reply.cookie
-        sent.timeout_time = float("inf")
-        self._release(sent, min(received_bytes, sent.reserved_bytes))
+            sent.timeout_time = math.inf
+            self._update_link(sent, reply, now)
+            self._update_cookie(sent, reply)
+        self._release_bytes(sent, min(received_bytes, sent.reserved_bytes))
         if part is not None:
             sent.received_parts.add(part.part_index)
-        if len(sent.received_parts) >= count_expected_parts(sent.request, reply):
-            self._release(self._sent.pop(nonce), sent.reserved_bytes)
+        if len(sent.received_parts) >= len(list_sent_parts(sent.request, reply)):
+            self._release_bytes(self._sent.pop(nonce), sent.reserved_bytes)
         return sent, reply
 
     def expire_requests(self, now: float) -> None:
         for nonce, sent in list(self._sent.items()):
             if sent.timeout_time <= now:
-                sent.timeout_time = float("inf")
-                self.link.record_failure(sent.replica_index, now)
+                sent.timeout_time = math.inf
+                self._record_failure(sent, now)
             if sent.sent_time + MAX_ROUND_TRIP_SECONDS <= now:
-                self._release(self._sent.pop(nonce), sent.reserved_bytes)
+                self._release_bytes(self._sent.pop(nonce), sent.reserved_bytes)
 
-    def _release(self, sent: SentRequest, byte_count: int) -> None:
+    def _update_link(self, sent: SentRequest, reply: Reply | Refusal, now: float) -> None:
+        self.link.record_round_trip(now - sent.sent_time)
+        if isinstance(reply, Reply):
+            self._counter_at_link_event = max(self._counter_at_link_event, sent.request.counter)
+            self.link.record_success(sent.replica_index, now)
+        elif reply.reason in (RefusalReason.ADDRESS_UNVALIDATED, RefusalReason.REPLAYED):
+            self.link.record_success(sent.replica_index, now)
+        else:
+            self._record_failure(sent, now)
+            self.link.suspend_until(
+                now + (HOUR_SECONDS if reply.reason in _PERMANENT_REASONS else reply.value / 1000)
+            )
+
+    def _record_failure(self, sent: SentRequest, now: float) -> None:
+        if sent.request.counter > self._counter_at_link_event:
+            self._counter_at_link_event = self._counter
+            self.link.record_failure(now)
+
+    def _update_cookie(self, sent: SentRequest, reply: Reply | Refusal) -> None:
+        if sent.request.counter <= self._counter_at_cookie_event:
+            return
+        self._cookie = reply.cookie
+        if isinstance(reply, Reply) and reply.is_address_validated:
+            self._rejected_cookie_count, self._counter_at_cookie_event = 0, sent.request.counter
+        elif isinstance(reply, Reply) or reply.reason == RefusalReason.ADDRESS_UNVALIDATED:
+            self._rejected_cookie_count += 1
+            self._counter_at_cookie_event = self._counter
+
+    def _release_bytes(self, sent: SentRequest, byte_count: int) -> None:
         sent.reserved_bytes -= byte_count
         self.meter.reserved_bytes -= byte_count
 
     def to_document(self, now: float) -> Document:
         return {
-            "counter": self.counter,
-            "link": self.link.to_document(),
+            "counter": self._counter,
+            "cookie": self._cookie.hex(),
+            "round_trip_seconds": self.link.round_trip_seconds,
             "meter": self.meter.to_document(now),
         }
 
     def restore(self, document: Document, now: float) -> None:
-        self.counter = document["counter"]
-        self.link.restore(document["link"])
-        self.meter.restore(document["meter"], now)
+        self._counter, self._cookie = document["counter"], bytes.fromhex(document["cookie"])
+        if document["round_trip_seconds"] is not None:
+            self.link.record_round_trip(document["round_trip_seconds"])
+        self.meter.restore(document["meter"], now, now + MAX_ROUND_TRIP_SECONDS)
 
 
-def get_first_part(request: Request, reply: Reply) -> int:
-    """Return the index of the first part that answers `request`."""
-    assert request.fetch is not None and reply.part is not None
-    return request.fetch.first_part if reply.part.target_version == request.fetch.target_version else 0
-
-
-def count_expected_parts(request: Request, reply: Reply | Refusal) -> int:
-    """Return how many parts the gateway sent for `request`, given any one of its replies."""
-    if isinstance(reply, Refusal) or reply.part is None or request.fetch is None:
-        return 0
-    max_part_count = request.fetch.part_count if reply.is_address_validated else 1
-    return min(max_part_count, reply.part.part_count - get_first_part(request, reply))
+def list_sent_parts(request: Request, reply: Reply | Refusal) -> range:
+    """Return the indexes of the parts that the gateway sent for `request`, given any one of its replies."""
+    fetch = request.fetch
+    if isinstance(reply, Refusal) or reply.part is None or fetch is None:
+        return range(0)
+    first_part = fetch.first_part if reply.part.target_version == fetch.target_version else 0
+    max_part_count = fetch.part_count if reply.is_address_validated else 1
+    return range(first_part, min(first_part + max_part_count, reply.part.part_count))

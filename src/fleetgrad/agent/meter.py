@@ -1,10 +1,11 @@
 """The byte budget over any sliding hour."""
 
-from collections import deque
+import math
 
 from fleetgrad.agent.store import Document
 
 HOUR_SECONDS = 3600.0
+_BUCKET_SECONDS = 10
 
 
 class ByteMeter:
@@ -16,32 +17,34 @@ class ByteMeter:
 
     def __init__(self) -> None:
         self.reserved_bytes = 0
-        self._records: deque[tuple[float, int]] = deque()
-        self._hour_bytes = 0
+        self._buckets: dict[int, int] = {}
+        """Bytes by the end time of their bucket."""
 
-    def record(self, byte_count: int, now: float) -> None:
-        self._records.append((now, byte_count))
-        self._hour_bytes += byte_count
+    def record_bytes(self, byte_count: int, time: float) -> None:
+        end_time = math.ceil(time / _BUCKET_SECONDS) * _BUCKET_SECONDS
+        self._buckets[end_time] = self._buckets.get(end_time, 0) + byte_count
 
     def get_committed_bytes(self, now: float) -> int:
-        while self._records and self._records[0][0] < now - HOUR_SECONDS:
-            self._hour_bytes -= self._records.popleft()[1]
-        return self._hour_bytes + self.reserved_bytes
+        start_time = now - HOUR_SECONDS
+        while self._buckets and (oldest_time := min(self._buckets)) < start_time:
+            del self._buckets[oldest_time]
+        return sum(self._buckets.values()) + self.reserved_bytes
 
-    def sum_bytes_since(self, start_time: float) -> int:
-        total = 0
-        for record_time, byte_count in reversed(self._records):
-            if record_time < start_time:
-                break
-            total += byte_count
-        return total
+    def sum_recent_bytes(self, seconds: float, now: float) -> int:
+        start_time, end_time = now - seconds, now + _BUCKET_SECONDS
+        buckets = self._buckets.copy()  # another thread may be recording
+        return sum([count for time, count in buckets.items() if start_time <= time <= end_time])
 
     def to_document(self, now: float) -> Document:
-        ages = [[round(now - record_time, 1), byte_count] for record_time, byte_count in self._records]
+        ages = [[math.floor(now - time), byte_count] for time, byte_count in self._buckets.items()]
         return {"ages": ages, "reserved_bytes": self.reserved_bytes}
 
-    def restore(self, document: Document, now: float) -> None:
-        """Resume as if no time had passed, since no clock can be trusted across a restart."""
+    def restore(self, document: Document, now: float, last_reply_time: float) -> None:
+        """Resume as if no time had passed, since no clock can be trusted across a restart.
+
+        Reserved bytes count as used, because replies to the previous process may arrive unseen until
+        `last_reply_time`.
+        """
         for age, byte_count in document["ages"]:
-            self.record(byte_count, now - age)
-        self.record(document["reserved_bytes"], now)
+            self.record_bytes(byte_count, now - age)
+        self.record_bytes(document["reserved_bytes"], last_reply_time)

@@ -9,7 +9,9 @@ from fleetgrad.protocol.codec import decode_submission, encode_submission
 from fleetgrad.protocol.messages import MAX_QUERIES_PER_REQUEST, Query, Submission
 
 MAX_IN_FLIGHT = 16
-"""A link of 600 s each way keeps about twelve submissions unresolved."""
+"""A link of 600 s each way keeps about eight submissions unresolved."""
+_MAX_SEQUENCE = 2**32 - 1
+_MAX_UNANSWERED_COUNT = 4
 
 
 @dataclass(slots=True)
@@ -18,10 +20,12 @@ class OutboxItem:
     digest: bytes
     target_round: int | None
     """The slot that it was computed for, until a gateway has said which slot it got."""
-    send_time: float = -math.inf
-    """When to send it, or infinity while a gateway holds it."""
-    query_time: float = math.inf
+    send_time: float
+    """When to send it, or infinity while a gateway is believed to hold it."""
+    query_time: float
     """From when a fetch asks for its outcome."""
+    last_sent_time: float = -math.inf
+    unanswered_count: int = 0
     is_paused: bool = False
 
 
@@ -34,14 +38,20 @@ class Outbox:
 
     @property
     def has_capacity(self) -> bool:
-        """False also while a submission waits out a pause: another one would only queue behind it."""
-        if self.needs_recovery or len(self.items) >= MAX_IN_FLIGHT:
+        """False also while a submission is paused or never arrives: another one would do the same."""
+        if self.needs_recovery or len(self.items) >= MAX_IN_FLIGHT or self.next_sequence > _MAX_SEQUENCE:
             return False
-        return not any(item.is_paused for item in self.items.values())
+        return not any(
+            item.is_paused or item.unanswered_count > _MAX_UNANSWERED_COUNT for item in self.items.values()
+        )
 
-    def add(self, base_version: int, gradients: dict[int, bytes], target_round: int) -> Submission:
+    def add_submission(
+        self, base_version: int, gradients: dict[int, bytes], target_round: int, query_time: float
+    ) -> Submission:
         submission = Submission(self.next_sequence, base_version, gradients)
-        self.items[submission.sequence] = OutboxItem(submission, submission.compute_digest(), target_round)
+        self.items[submission.sequence] = OutboxItem(
+            submission, submission.compute_digest(), target_round, -math.inf, query_time
+        )
         self.next_sequence += 1
         return submission
 
@@ -57,13 +67,19 @@ class Outbox:
             [Query(item.submission.sequence, item.digest) for item in due_items[:MAX_QUERIES_PER_REQUEST]]
         )
 
+    def postpone_queries(self, queries: tuple[Query, ...], query_time: float) -> None:
+        for query in queries:
+            self.items[query.sequence].query_time = query_time
+
     def to_document(self) -> Document:
         submissions = [b64encode(encode_submission(item.submission)).decode() for item in self.items.values()]
         return {"next_sequence": self.next_sequence, "submissions": submissions}
 
     def restore(self, document: Document) -> None:
-        """Resume with every submission due again. The state may be an old copy, so recovery stays on."""
+        """Make a query due for every submission. The state may be an old copy, so recovery stays on."""
         self.next_sequence = document["next_sequence"]
         for text in document["submissions"]:
             submission = decode_submission(b64decode(text))
-            self.items[submission.sequence] = OutboxItem(submission, submission.compute_digest(), None)
+            self.items[submission.sequence] = OutboxItem(
+                submission, submission.compute_digest(), None, send_time=math.inf, query_time=-math.inf
+            )

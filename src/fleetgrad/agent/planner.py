@@ -18,14 +18,14 @@ _FETCH_MARGIN = 0.15
 _MAX_JITTER = 0.3
 
 
-class Appointment(NamedTuple):
+class SlotDeadline(NamedTuple):
     slot_round: int
     due_time: float
     last_time: float
     """After this time the slot can no longer be reached."""
 
 
-_NEVER = Appointment(-1, math.inf, math.inf)
+_NEVER = SlotDeadline(-1, math.inf, math.inf)
 
 
 class SlotPlanner:
@@ -45,54 +45,73 @@ class SlotPlanner:
     def window_seconds(self) -> float:
         return self.round_seconds * (self.schedule.window_rounds if self.schedule else 8)
 
-    def estimate_round(self, time: float) -> int:
-        """Return the round that is open at `time`."""
+    def estimate_close_time(self, round_index: int) -> float:
         assert self.schedule is not None
-        return self.schedule.round_index + math.ceil((time - self._close_time) / self.round_seconds)
+        return self._close_time + (round_index - self.schedule.round_index) * self.round_seconds
+
+    def estimate_query_time(self, slot_round: int) -> float:
+        """Return from when a request arrives after the decision of `slot_round`."""
+        link = self._link
+        min_uplink_seconds = max((link.round_trip_seconds or 0.0) / 2 - 2 * link.deviation_seconds, 0)
+        return self.estimate_close_time(slot_round) + _SUBMIT_MARGIN * self.round_seconds - min_uplink_seconds
 
     def set_schedule(self, schedule: Schedule, sent_time: float, now: float) -> None:
-        if sent_time < self._schedule_time:
+        if sent_time <= self._schedule_time:
             return
-        self.schedule, self._schedule_time = schedule, sent_time
+        close_time = (sent_time + now) / 2 + schedule.remaining_milliseconds / 1000
+        if self.schedule is not None:
+            # A sample is off by half the difference of its two delays. Average, unless rounds have shifted.
+            error_seconds = close_time - self.estimate_close_time(schedule.round_index)
+            if abs(error_seconds) < 2 * self._link.deviation_seconds:
+                close_time -= 0.75 * error_seconds
+        self.schedule, self._schedule_time, self._close_time = schedule, sent_time, close_time
         self.round_seconds = schedule.round_milliseconds / 1000
-        self._close_time = (sent_time + now) / 2 + schedule.remaining_milliseconds / 1000
         # Rounds stand still during an outage, while the cursors go on. Bring them back.
-        horizon_round = self.estimate_round(
-            now + 2 * self._link.slow_round_trip_seconds + self._compute_seconds
-        )
+        horizon_round = self._estimate_round(now + 2 * self._link.timeout_seconds + self._compute_seconds)
         if self._fetched_round > horizon_round + schedule.window_rounds + 1:
             self._fetched_round = self._submitted_round = schedule.round_index - 1
-        self.update_appointments(now)
+        self._update_deadlines(now)
+
+    def skip_missed_slots(self, now: float) -> None:
+        if now > self.next_fetch.last_time or now > self.next_submission.last_time:
+            self._update_deadlines(now)
 
     def complete_fetch(self, now: float) -> None:
         self._fetched_round = self.next_fetch.slot_round
-        self.update_appointments(now)
+        self._update_deadlines(now)
 
     def complete_submission(self, now: float) -> None:
         """Move on from `next_submission`, whether or not a gradient was sent for it."""
         self._submitted_round = self.next_submission.slot_round
         self._fetched_round = max(self._fetched_round, self._submitted_round)
-        self.update_appointments(now)
+        self._update_deadlines(now)
 
-    def update_appointments(self, now: float) -> None:
-        if self.schedule is None:
-            return
-        round_trip, slow_round_trip = self._link.round_trip_seconds or 0.0, self._link.slow_round_trip_seconds
-        min_lead = round_trip / 2 + self._compute_seconds
-        lead = slow_round_trip - round_trip / 2 + self._compute_seconds
-        lead += (_SUBMIT_MARGIN + self._jitter) * self.round_seconds
-        self.next_submission = self._find_appointment(self._submitted_round, lead, min_lead, now)
-        lead += slow_round_trip + _FETCH_MARGIN * self.round_seconds
-        self.next_fetch = self._find_appointment(self._fetched_round, lead, min_lead + round_trip / 2, now)
+    def _estimate_round(self, time: float) -> int:
+        """Return the round that is open at `time`."""
+        assert self.schedule is not None
+        return self.schedule.round_index + math.ceil((time - self._close_time) / self.round_seconds)
 
-    def _find_appointment(self, after_round: int, lead: float, min_lead: float, now: float) -> Appointment:
+    def _update_deadlines(self, now: float) -> None:
+        assert self.schedule is not None
+        delay, deviation = (self._link.round_trip_seconds or 0.0) / 2, self._link.deviation_seconds
+        min_lead = delay + self._compute_seconds
+        lead = min_lead + 2 * deviation + (_SUBMIT_MARGIN + self._jitter) * self.round_seconds
+        self.next_submission = self._find_deadline(self._submitted_round, lead, min_lead, now)
+        lead += 2 * delay + 2 * deviation + _FETCH_MARGIN * self.round_seconds
+        # A policy that is fetched too early is stale in the slot. Give up margin instead, while there is any.
+        max_lead = (self.schedule.max_version_lag + 1) * self.round_seconds + delay - deviation
+        if max_lead > min_lead + 2 * delay:
+            lead = min(lead, max_lead)
+        self.next_fetch = self._find_deadline(self._fetched_round, lead, min_lead + delay, now)
+
+    def _find_deadline(self, after_round: int, lead: float, min_lead: float, now: float) -> SlotDeadline:
         assert self.schedule is not None
         slot_rounds, window_rounds = self.schedule.slot_rounds, self.schedule.window_rounds
-        after_round = max(after_round, self.estimate_round(now + min_lead) - 1)
+        after_round = max(after_round, self._estimate_round(now + min_lead) - 1)
         index = bisect_right(slot_rounds, after_round)
         if index < len(slot_rounds):
             slot_round = slot_rounds[index]
         else:
             slot_round = after_round + window_rounds - (after_round - slot_rounds[-1]) % window_rounds
-        close_time = self._close_time + (slot_round - self.schedule.round_index) * self.round_seconds
-        return Appointment(slot_round, close_time - lead, close_time - min_lead)
+        close_time = self.estimate_close_time(slot_round)
+        return SlotDeadline(slot_round, close_time - lead, close_time - min_lead)

@@ -1,0 +1,93 @@
+"""When to ask for the latest policy, and for the missing parts of a download."""
+
+import math
+
+from fleetgrad.agent.channel import SentRequest, list_sent_parts
+from fleetgrad.agent.link import Link
+from fleetgrad.agent.planner import SlotPlanner
+from fleetgrad.agent.policy_sync import PolicySync
+from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
+from fleetgrad.protocol.messages import Fetch, Reply
+
+_MAX_PROBE_INTERVAL_SECONDS = 300.0
+_PARTS_PER_REFILL = 6
+"""A gateway allows 8 replies per round, or per `_MAX_REFILL_SECONDS` if rounds are longer."""
+_MAX_REFILL_SECONDS = 30.0
+
+
+class Fetcher:
+    def __init__(self, sync: PolicySync, planner: SlotPlanner, link: Link, sender: Sender) -> None:
+        self._sync = sync
+        self._planner = planner
+        self._link = link
+        self._sender = sender
+        self._refetch_time = -math.inf
+        """When to ask for the latest policy outside the plan: at the start, and after a failure."""
+        self._download_resume_time = -math.inf
+        self._last_refetch_time = -math.inf
+
+    @property
+    def next_send_time(self) -> float:
+        send_time = min(self._refetch_time, self._planner.next_fetch.due_time)
+        if download := self._sync.download:
+            return min(send_time, max(download.next_retry_time, self._download_resume_time))
+        return send_time
+
+    def send_due_requests(self, now: float) -> None:
+        is_planned = self._planner.next_fetch.due_time <= now
+        if is_planned:
+            self._planner.complete_fetch(now)
+        if is_planned or self._refetch_time <= now:
+            self._fetch_latest(is_planned, now)
+        if now >= self._download_resume_time:
+            self._continue_download(now)
+
+    def handle_reply(self, sent: SentRequest, reply: Reply, now: float) -> None:
+        sync, fetch = self._sync, sent.request.fetch
+        self._refetch_time = math.inf
+        if reply.part is None or fetch is None or sent.base is None:
+            return
+        previous_download = sync.download
+        sync.add_part(reply.part, fetch, sent.base, reply.schedule.round_index)
+        if sync.download is not None and sync.download is not previous_download:
+            retry_time = now + self._link.timeout_seconds - (self._link.round_trip_seconds or 0.0)
+            sync.download.expect_parts(list_sent_parts(sent.request, reply), retry_time)
+        elif previous_download is not None and sync.download is None and previous_download.is_long:
+            self._refetch_time = now
+
+    def handle_refusal(self, sent: SentRequest, now: float) -> None:
+        fetch, download = sent.request.fetch, self._sync.download
+        assert fetch is not None
+        if download is not None and fetch.target_version == download.target_version:
+            download.expect_parts(range(fetch.first_part, fetch.first_part + fetch.part_count), now)
+        elif sent.sent_time >= self._last_refetch_time:  # one retry for all that were in flight together
+            self._refetch_time = self._last_refetch_time = now
+
+    def _fetch_latest(self, is_planned: bool, now: float) -> None:
+        planner, base, download = self._planner, self._sync.verified, self._sync.download
+        self._refetch_time = math.inf
+        part_count = self._sender.choose_part_count(now)
+        if download is not None and len(download.parts) > part_count:
+            return  # the reply could not complete a policy, and would only displace the download
+        if is_planned and self._sender.is_over_pace(now):
+            return  # a gradient of an older policy is worth more than none at the end of the hour
+        if not self._sender.send_fetch(Fetch(base.version, part_count=part_count), base, now):
+            self._refetch_time = now + BUDGET_RETRY_SECONDS
+        elif planner.schedule is None or self._link.timeout_seconds < planner.window_seconds / 4:
+            self._refetch_time = now + min(self._link.timeout_seconds, _MAX_PROBE_INTERVAL_SECONDS)
+
+    def _continue_download(self, now: float) -> None:
+        download = self._sync.download
+        if download is None:
+            return
+        parts = download.find_missing_range(now, self._sender.choose_part_count(now))
+        if not parts:
+            return
+        fetch = Fetch(download.base.version, download.target_version, parts.start, len(parts))
+        if not self._sender.send_fetch(fetch, download.base, now):
+            self._download_resume_time = now + BUDGET_RETRY_SECONDS
+            return
+        download.expect_parts(parts, now + self._link.timeout_seconds)
+        # Requests leave at the gateway's rate limit, without waiting for replies.
+        refill_seconds = min(self._planner.round_seconds, _MAX_REFILL_SECONDS)
+        self._download_resume_time = now + refill_seconds * len(parts) / _PARTS_PER_REFILL

@@ -1,0 +1,159 @@
+"""The agent of a real controller: a thread with a transport, a state directory and a gradient source."""
+
+import contextlib
+import fcntl
+import logging
+import threading
+import time
+from dataclasses import replace
+from pathlib import Path
+from typing import Literal, Self
+
+import numpy as np
+
+from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET, Agent, GradientRequest
+from fleetgrad.agent.identity import Identity
+from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.sources import GradientSource
+from fleetgrad.agent.store import FileStore
+from fleetgrad.agent.transports import HttpTransport, Transport, UdpTransport
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.quantizer import encode_gradient
+from fleetgrad.protocol.messages import RefusalReason
+
+TransportName = Literal["udp", "http"]
+
+_TRANSPORTS: dict[str, type[UdpTransport | HttpTransport]] = {"udp": UdpTransport, "http": HttpTransport}
+_STOP_CHECK_INTERVAL_SECONDS = 0.5
+_ERROR_BACKOFF_SECONDS = 1.0
+_ADVICE = {
+    RefusalReason.INCOMPATIBLE: "the firmware or the provisioning file's spec does not match the cluster",
+    RefusalReason.MALFORMED: "the cluster cannot decode this firmware's requests",
+    RefusalReason.REVOKED: "the device is revoked",
+}
+
+logger = logging.getLogger(__name__)
+
+
+class AgentRuntime:
+    """Follows the policy and submits gradients in the background, for the duration of a `with` block.
+
+    Args:
+        basis: `BlockBasis(identity.spec)`, with the initial parameters if the cluster imported its own.
+        source: Without one, the controller only follows the policy.
+        compute_seconds: How long `source` takes. A gradient is requested this much earlier.
+        listener: Its methods are called in the agent's thread.
+    """
+
+    def __init__(
+        self,
+        identity: Identity,
+        state_directory: Path,
+        basis: BlockBasis,
+        source: GradientSource | None = None,
+        *,
+        transport: TransportName = "udp",
+        byte_budget: int = DEFAULT_BYTE_BUDGET,
+        compute_seconds: float = 1.0,
+        listener: AgentListener | None = None,
+    ) -> None:
+        if transport not in _TRANSPORTS:
+            raise InputError(f"transport={transport!r} is not one of {list(_TRANSPORTS)}")
+        if basis.spec != identity.spec:
+            raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={identity.spec}")
+        self._basis = basis
+        self._source = source
+        self._rng = np.random.default_rng()
+        self._is_stopping = threading.Event()
+        self._thread = threading.Thread(target=self._run_agent, name=f"agent {identity.name}", daemon=True)
+        with contextlib.ExitStack() as resources:
+            store = FileStore(state_directory)
+            _lock_directory(state_directory, resources)
+            self._transport: Transport = _TRANSPORTS[transport](identity.replicas)
+            resources.callback(self._transport.close)
+            self._agent = Agent(
+                identity,
+                time.monotonic(),
+                store=store,
+                listener=listener,
+                byte_budget=byte_budget,
+                overhead=self._transport.overhead,
+                compute_seconds=compute_seconds,
+            )
+            self._resources = resources.pop_all()
+
+    def __enter__(self) -> Self:
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        with self._resources:
+            self._is_stopping.set()
+            self._thread.join()
+
+    @property
+    def policy(self) -> Policy | None:
+        """The installed policy. After a restart it is the saved one, without any network."""
+        return self._agent.policy
+
+    @property
+    def refusal_reason(self) -> RefusalReason | None:
+        """Why the last request was refused, or None if it was served."""
+        return self._agent.refusal_reason
+
+    def get_metered_bytes(self) -> int:
+        """Return the traffic of the last hour."""
+        return self._agent.get_metered_bytes(time.monotonic())
+
+    def _run_agent(self) -> None:
+        while not self._is_stopping.is_set():
+            try:
+                self._run_iteration()
+            except Exception:
+                # A full disk or a failing source must not end policy updates. Unsaved requests were not sent.
+                logger.exception("agent name=%r failed, and continues", self._agent.identity.name)
+                self._is_stopping.wait(_ERROR_BACKOFF_SECONDS)
+
+    def _run_iteration(self) -> None:
+        agent = self._agent
+        timeout_seconds = min(max(agent.next_poll_time - time.monotonic(), 0), _STOP_CHECK_INTERVAL_SECONDS)
+        if (datagram := self._transport.receive_reply(timeout_seconds)) is not None:
+            previous_reason = agent.refusal_reason
+            agent.receive(datagram, time.monotonic())
+            if (reason := agent.refusal_reason) != previous_reason and reason in _ADVICE:
+                logger.error(
+                    "agent name=%r is refused as %s: %s", agent.identity.name, reason.name, _ADVICE[reason]
+                )
+        if agent.next_poll_time <= time.monotonic():
+            for transmission in agent.poll(time.monotonic()):
+                self._transport.send_request(transmission)
+            if request := agent.take_gradient_request():
+                self._submit_gradient(request)
+
+    def _submit_gradient(self, request: GradientRequest) -> None:
+        gradient = self._source.provide_gradient(request) if self._source else None
+        if gradient is None:
+            return
+        if gradient.policy.version < request.min_base_version or not np.isfinite(gradient.values).all():
+            logger.warning(
+                "discarded the gradient of version=%d: it is not finite, or below min_base_version=%d",
+                gradient.policy.version,
+                request.min_base_version,
+            )
+            return
+        gradients = {
+            index: encode_gradient(self._basis.spec, self._basis.project(gradient.values, index), self._rng)
+            for index in request.block_indexes
+        }
+        self._agent.submit(replace(request, policy=gradient.policy), gradients)
+
+
+def _lock_directory(directory: Path, resources: contextlib.ExitStack) -> None:
+    """Two agents on one state would reuse each other's sequence numbers and budget."""
+    file = resources.enter_context((directory / "lock").open("w"))
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError as error:
+        raise FleetgradError(f"state_directory={directory} is in use by another agent") from error

@@ -1,0 +1,77 @@
+"""Completing requests, and sharing the byte budget between them."""
+
+from fleetgrad.agent.channel import Channel, Transmission
+from fleetgrad.agent.identity import Identity
+from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.meter import HOUR_SECONDS
+from fleetgrad.agent.outbox import Outbox
+from fleetgrad.agent.policy_sync import Policy, PolicySync
+from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, Fetch, Request, Submission
+
+BUDGET_RETRY_SECONDS = 60.0
+
+# How much of the budget each kind of request may fill. The rest absorbs duplicated datagrams.
+_SUBMISSION_SHARE = 0.95
+_FETCH_SHARE = 0.9
+_PACING_SHARE = 0.85
+_PACING_SECONDS = 900.0
+_RESERVABLE_SHARE = 0.2
+"""Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
+
+
+class Sender:
+    def __init__(
+        self,
+        identity: Identity,
+        channel: Channel,
+        sync: PolicySync,
+        outbox: Outbox,
+        listener: AgentListener,
+        byte_budget: int,
+    ) -> None:
+        self.transmissions: list[Transmission] = []
+        self.is_over_budget = False
+        """Whether the last request was held back."""
+        self._identity = identity
+        self._channel = channel
+        self._sync = sync
+        self._outbox = outbox
+        self._listener = listener
+        self._byte_budget = byte_budget
+
+    def choose_part_count(self, now: float) -> int:
+        """Return how many parts one fetch may ask for."""
+        if self._channel.pads_fetches:
+            return 1
+        spare_bytes = self._byte_budget - self._channel.meter.get_committed_bytes(now)
+        part_count = int(_RESERVABLE_SHARE * spare_bytes / self._channel.max_part_bytes)
+        return min(max(part_count, 1), MAX_PARTS_PER_REQUEST)
+
+    def is_over_pace(self, now: float) -> bool:
+        """True if the recent rate would exhaust the budget before the end of an hour."""
+        max_bytes = _PACING_SHARE * self._byte_budget * _PACING_SECONDS / HOUR_SECONDS
+        return self._channel.meter.sum_recent_bytes(_PACING_SECONDS, now) > max_bytes
+
+    def send_submission(self, submission: Submission, now: float) -> bool:
+        """Return False if the budget does not allow it."""
+        request = Request(self._identity.spec.fingerprint, 0, submission=submission)
+        return self._send_request(request, None, _SUBMISSION_SHARE, now)
+
+    def send_fetch(self, fetch: Fetch, base: Policy, now: float) -> bool:
+        """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
+        queries = self._outbox.list_due_queries(now)
+        request = Request(self._identity.spec.fingerprint, 0, fetch=fetch, queries=queries)
+        is_sent = self._send_request(request, base, _FETCH_SHARE, now)
+        if is_sent:
+            self._outbox.postpone_queries(queries, now + self._channel.link.timeout_seconds)
+        return is_sent
+
+    def _send_request(self, request: Request, base: Policy | None, budget_share: float, now: float) -> bool:
+        request.highest_version_seen = self._sync.highest_version_seen
+        request.recovers_sequence = self._outbox.needs_recovery
+        transmission = self._channel.seal_request(request, base, budget_share * self._byte_budget, now)
+        self.is_over_budget = transmission is None
+        if transmission is not None:
+            self.transmissions.append(transmission)
+            self._listener.record_request(self._identity.name, request, now)
+        return transmission is not None

@@ -1,0 +1,65 @@
+"""Where a controller's gradients come from: a simulated task, or the episodes of a real building."""
+
+from collections import deque
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.submitter import GradientRequest
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.task import Task
+from fleetgrad.learning.estimator import estimate_full_gradients
+from fleetgrad.policy.basis import BlockBasis
+
+
+class Gradient(NamedTuple):
+    policy: Policy
+    """The policy that explored."""
+    values: FloatArray
+    """The ascent direction over all parameters, from `learning.estimator.compute_full_gradient`."""
+
+
+class GradientSource(Protocol):
+    def provide_gradient(self, request: GradientRequest) -> Gradient | None:
+        """Return a gradient that was not returned before, or None to skip the slot."""
+
+
+@dataclass
+class TaskSource:
+    """Runs new episodes of one member of a task for every slot."""
+
+    basis: BlockBasis
+    task: Task
+    member_index: int
+    episode_count: int
+    discount: float
+
+    def provide_gradient(self, request: GradientRequest) -> Gradient:
+        (values,) = estimate_full_gradients(
+            self.basis.spec,
+            self.basis.reconstruct(request.policy.coefficients),
+            self.task,
+            [self.member_index],
+            np.random.default_rng(),
+            episode_count=self.episode_count,
+            discount=self.discount,
+        )
+        return Gradient(request.policy, values)
+
+
+class LatestGradient:
+    """Hands the newest gradient from the thread that computed it to the agent's thread, once."""
+
+    def __init__(self) -> None:
+        self._gradients: deque[Gradient] = deque(maxlen=1)
+
+    def put_gradient(self, gradient: Gradient) -> None:
+        self._gradients.append(gradient)
+
+    def has_gradient(self, version: int) -> bool:
+        return any(gradient.policy.version == version for gradient in self._gradients.copy())
+
+    def provide_gradient(self, request: GradientRequest) -> Gradient | None:
+        return self._gradients.popleft() if self._gradients else None

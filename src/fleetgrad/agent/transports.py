@@ -1,0 +1,141 @@
+"""Carrying sealed messages over UDP or HTTP. The agent treats every failure as a lost datagram."""
+
+import contextlib
+import http.client
+import logging
+import queue
+import select
+import socket
+import threading
+import time
+from collections.abc import Sequence
+from typing import Any, NamedTuple, Protocol
+
+from fleetgrad.agent.channel import (
+    HTTP_IPV4_OVERHEAD,
+    HTTP_IPV6_OVERHEAD,
+    UDP_IPV4_OVERHEAD,
+    UDP_IPV6_OVERHEAD,
+    Overhead,
+    Transmission,
+)
+from fleetgrad.agent.identity import ReplicaAddress
+from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
+from fleetgrad.protocol.codec import DecodeError, split_datagrams
+from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
+
+_ADDRESS_LIFETIME_SECONDS = 3600.0
+_MAX_RESPONSE_SIZE = MAX_PARTS_PER_REQUEST * (2 + MAX_DATAGRAM_SIZE)
+
+logger = logging.getLogger(__name__)
+
+
+class Transport(Protocol):
+    overhead: Overhead
+
+    def send_request(self, transmission: Transmission) -> None:
+        """Start the exchange, without waiting for its replies."""
+
+    def receive_reply(self, timeout_seconds: float) -> bytes | None:
+        """Return one datagram from any replica, or None if none is there by the timeout or earlier."""
+
+    def close(self) -> None: ...
+
+
+def _may_use_ipv6(replicas: Sequence[ReplicaAddress]) -> bool:
+    return not all(replica.host.replace(".", "").isdecimal() for replica in replicas)
+
+
+class _Endpoint(NamedTuple):
+    family: socket.AddressFamily
+    address: tuple[Any, ...]
+    expiry_time: float
+
+
+class UdpTransport:
+    """The sockets are not connected, so they keep working when the modem gets another address."""
+
+    def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
+        self.overhead = UDP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else UDP_IPV4_OVERHEAD
+        self._replicas = replicas
+        self._endpoints: dict[int, _Endpoint] = {}
+        self._sockets: dict[socket.AddressFamily, socket.socket] = {}
+
+    def send_request(self, transmission: Transmission) -> None:
+        try:
+            family, address, _ = self._resolve_endpoint(transmission.replica_index)
+            if family not in self._sockets:
+                self._sockets[family] = socket.socket(family, socket.SOCK_DGRAM)
+                self._sockets[family].setblocking(False)
+            self._sockets[family].sendto(transmission.datagram, address)
+        except OSError as error:
+            logger.info("cannot send to %s: %s", self._replicas[transmission.replica_index], error)
+
+    def receive_reply(self, timeout_seconds: float) -> bytes | None:
+        for udp_socket in select.select(list(self._sockets.values()), [], [], timeout_seconds)[0]:
+            with contextlib.suppress(OSError):
+                datagram, address = udp_socket.recvfrom(MAX_DATAGRAM_SIZE)
+                # Datagrams from other hosts must not use up the agent's budget.
+                if any(address[:2] == endpoint.address[:2] for endpoint in self._endpoints.values()):
+                    return datagram
+        return None
+
+    def close(self) -> None:
+        for udp_socket in self._sockets.values():
+            udp_socket.close()
+
+    def _resolve_endpoint(self, replica_index: int) -> _Endpoint:
+        endpoint, replica = self._endpoints.get(replica_index), self._replicas[replica_index]
+        if endpoint is None or endpoint.expiry_time < time.monotonic():
+            family, *_, address = socket.getaddrinfo(replica.host, replica.udp_port, type=socket.SOCK_DGRAM)[
+                0
+            ]
+            endpoint = _Endpoint(family, address, time.monotonic() + _ADDRESS_LIFETIME_SECONDS)
+            self._endpoints[replica_index] = endpoint
+        return endpoint
+
+
+class HttpTransport:
+    """One connection and thread per exchange: the gateway or a NAT drops an idle one within a window."""
+
+    def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
+        self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
+        self._replicas = replicas
+        self._replies: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+
+    def send_request(self, transmission: Transmission) -> None:
+        threading.Thread(target=self._post_request, args=transmission, daemon=True).start()
+
+    def receive_reply(self, timeout_seconds: float) -> bytes | None:
+        try:
+            return self._replies.get(timeout=timeout_seconds)
+        except queue.Empty:
+            return None
+
+    def close(self) -> None:
+        """Exchanges in flight end by themselves."""
+
+    def _post_request(self, replica_index: int, datagram: bytes) -> None:
+        replica = self._replicas[replica_index]
+        connection = http.client.HTTPConnection(replica.host, replica.http_port, MAX_ROUND_TRIP_SECONDS)
+        # `connection.request` would add a header, and send the body in a segment of its own.
+        header = (
+            f"POST /v1/exchange HTTP/1.1\r\nHost: {_format_authority(replica)}\r\n"
+            f"Content-Length: {len(datagram)}\r\n\r\n"
+        )
+        try:
+            with contextlib.closing(connection):
+                connection.send(header.encode() + datagram)
+                with http.client.HTTPResponse(connection.sock) as response:
+                    response.begin()
+                    if response.status != http.HTTPStatus.OK:
+                        raise http.client.HTTPException(f"status={response.status}")
+                    for reply in split_datagrams(response.read(_MAX_RESPONSE_SIZE)):
+                        self._replies.put(reply)
+        except (OSError, http.client.HTTPException, DecodeError) as error:
+            logger.info("no reply from %s: %r", replica, error)
+
+
+def _format_authority(replica: ReplicaAddress) -> str:
+    host = f"[{replica.host}]" if ":" in replica.host else replica.host
+    return f"{host}:{replica.http_port}"

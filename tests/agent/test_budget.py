@@ -1,0 +1,99 @@
+"""The byte budget, measured at the link and not by the agent's own meter."""
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.messages import RefusalReason
+from tests.agent.harness import HOUR, Controller, World
+
+DISTURBANCES = st.tuples(
+    st.sampled_from(["restart", "restart_loop", "outage", "refusals", "policy_lost", "rebinding", "delay"]),
+    st.integers(1, 2400),
+)
+
+
+@settings(max_examples=25)
+@given(
+    byte_budget=st.sampled_from([5000, 12_000, 30_000, 100_000]),
+    delay_seconds=st.sampled_from([0.5, 20, 600]),
+    loss=st.sampled_from([0, 0.1, 0.4]),
+    disturbances=st.lists(DISTURBANCES, min_size=3, max_size=8),
+)
+def test_budget_holds_in_every_sliding_hour(byte_budget, delay_seconds, loss, disturbances):
+    world = World()
+    world.change_blocks(100)
+    controller = Controller(world, delay_seconds=delay_seconds, loss=loss, byte_budget=byte_budget)
+    for disturbance, seconds in disturbances:
+        world.dead_replicas = {0, 1, 2} if disturbance == "outage" else set()
+        world.refusal_reason = RefusalReason.NO_QUORUM if disturbance == "refusals" else None
+        if disturbance == "policy_lost":
+            controller.store.texts.pop("policy", None)
+        if disturbance == "rebinding":
+            controller.host += "+"
+        if disturbance == "delay":
+            controller.delay_seconds = seconds / 4
+        for _ in range({"restart": 1, "policy_lost": 1, "restart_loop": 30}.get(disturbance, 0)):
+            controller.start_agent()
+            world.run_for(seconds % 40)
+        world.run_for(seconds)
+    world.run_for(HOUR)
+    assert 0 < controller.compute_max_hourly_bytes() <= byte_budget
+
+
+def test_meter_equals_the_bytes_on_the_link():
+    world = World()
+    controller = Controller(world, loss=0.1)
+    world.run_for(HOUR - 20)
+    assert controller.agent.get_metered_bytes(controller.get_clock_time()) == controller.sum_bytes()
+
+
+def test_frequent_restarts_do_not_keep_the_meter_full():
+    world = World()
+    world.change_blocks(60)
+    controller = Controller(world, byte_budget=30_000)
+    for _ in range(20):
+        world.run_for(900)
+        controller.start_agent()
+    assert controller.installations
+    assert controller.compute_max_hourly_bytes() <= 30_000
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 30, 600])
+@pytest.mark.parametrize("refusal_reason", [None, RefusalReason.NO_QUORUM])
+def test_long_outage_costs_less_than_twice_the_normal_traffic(refusal_reason, delay_seconds):
+    world = World()
+    controller = Controller(world, delay_seconds=delay_seconds)
+    world.run_for(3 * HOUR)
+    normal_bytes = controller.sum_bytes(2 * HOUR)
+    controller.packets.clear()
+    world.refusal_reason, world.dead_replicas = refusal_reason, set() if refusal_reason else {0, 1, 2}
+    world.run_for(6 * HOUR)
+    assert controller.compute_max_hourly_bytes() < 2 * normal_bytes
+    world.refusal_reason, world.dead_replicas = None, set()
+    transmitted_keys, applied_count = set(controller.transmitted), controller.count_applied()
+    world.run_for(900 + 10 * delay_seconds)
+    assert transmitted_keys <= dict(controller.outcomes).keys()
+    assert controller.count_applied() >= applied_count + 2
+
+
+def test_path_that_loses_only_submissions_costs_less_than_twice_the_normal_traffic():
+    world = World()
+    normal, controller = Controller(world, "normal"), Controller(world)
+    world.run_for(600)
+    deliver_request = world.deliver_request
+
+    def drop_large_requests(replica_index, datagram, host, send):
+        if host != "narrow" or len(datagram) < 500:
+            deliver_request(replica_index, datagram, host, send)
+
+    controller.host, world.deliver_request = "narrow", drop_large_requests
+    world.run_for(6 * HOUR)
+    assert controller.count_applied() <= 3
+    assert controller.compute_max_hourly_bytes() < 2 * normal.compute_max_hourly_bytes()
+
+
+def test_budget_too_small_for_an_exchange_is_refused():
+    with pytest.raises(InputError, match="byte_budget=4999"):
+        Controller(World(), byte_budget=4999)

@@ -1,0 +1,156 @@
+"""Slow links, changing addresses, failover, pauses and refusals."""
+
+import itertools
+from dataclasses import replace
+
+import pytest
+
+from fleetgrad.coordinator.entries import OperatorPause, Revocation
+from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
+from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
+
+
+def measure_slot_shares(world, controllers, hours):
+    """Return the share of its windows in which each controller has a gradient applied."""
+    start_version = world.version
+    world.run_for(hours * HOUR)
+    window_count = (world.version - start_version) / world.archive.state.window.round_count
+    return [
+        sum(
+            code == OutcomeCode.APPLIED and version > start_version for _, code, version in c.read_decisions()
+        )
+        / window_count
+        for c in controllers
+    ]
+
+
+@pytest.mark.parametrize(
+    ("settings", "delays"),
+    [
+        ({}, [0.5, 30, 300, 600]),
+        ({"min_window_rounds": 3}, [0.5, 600]),
+        ({"max_version_lag": 20}, [0.5, 30, 200]),
+        ({"round_seconds": 6 * HOUR}, [0.5, 600]),
+    ],
+)
+def test_slow_links_get_the_same_share_of_slots(settings, delays):
+    world = World(SMALL_SPEC, **settings)
+    controllers = [Controller(world, f"device-{delay}", delay_seconds=delay) for delay in delays]
+    scale = world.config.round_seconds / 30
+    world.run_for(1.5 * HOUR * scale)
+    assert min(measure_slot_shares(world, controllers, 6 * scale)) > 0.94
+
+
+def test_link_slower_than_the_lag_limit_follows_the_policy_and_submits_nothing():
+    world = World(SMALL_SPEC, max_version_lag=20)
+    controller = Controller(world, delay_seconds=600)
+    world.run_for(3 * HOUR)
+    assert controller.agent.policy.version > world.version - 40
+    assert not controller.transmitted
+
+
+@pytest.mark.parametrize(("first_delay", "second_delay"), [(0.5, 600), (600, 0.5)])
+def test_share_recovers_after_the_delay_changes(first_delay, second_delay):
+    world = World(SMALL_SPEC)
+    controller = Controller(world, delay_seconds=first_delay)
+    world.run_for(2 * HOUR)
+    controller.delay_seconds = second_delay
+    world.run_for(1.5 * HOUR)
+    assert measure_slot_shares(world, [controller], 4)[0] > 0.9
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 600])
+@pytest.mark.parametrize("rebinding_seconds", [0, 100, 2 * HOUR])
+def test_changing_addresses_keep_the_share_of_slots(rebinding_seconds, delay_seconds):
+    """With `rebinding_seconds` 0, every request has a new source address."""
+    world = World()
+    world.change_blocks(5)
+    controller, request_numbers = Controller(world, delay_seconds=delay_seconds), itertools.count()
+    controller.get_source_host = lambda: str(
+        world.now // rebinding_seconds if rebinding_seconds else next(request_numbers)
+    )
+    world.run_for(2.5 * HOUR)
+    start_time = world.now
+    assert measure_slot_shares(world, [controller], 4)[0] > (0.8 if delay_seconds == 600 else 0.95)
+    assert controller.sum_bytes(start_time) < 4 * 50_000
+
+
+def test_expired_cookie_is_renewed(monkeypatch):
+    monkeypatch.setattr("fleetgrad.coordinator.gateway._COOKIE_LIFETIME_ROUNDS", 50)
+    world = World(SMALL_SPEC)
+    controller = Controller(world)
+    world.run_for(600)
+    controller.stop_agent()
+    world.run_for(HOUR)
+    controller.replies.clear()
+    controller.start_agent()
+    world.run_until(lambda: controller.agent.policy.version == world.version, 10)
+    assert controller.replies[0][1].reason == RefusalReason.ADDRESS_UNVALIDATED
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 600])
+def test_agent_leaves_a_dead_replica(delay_seconds):
+    world = World(SMALL_SPEC)
+    controllers = [Controller(world, f"device-{index}", delay_seconds=delay_seconds) for index in range(6)]
+    world.run_for(2 * HOUR)
+    for replica_index in range(3):
+        world.dead_replicas = {replica_index}
+        world.restart_gateway(replica_index)
+        world.run_for(7 * delay_seconds)
+        assert min(measure_slot_shares(world, controllers, 1)) > 0.85
+
+
+def test_pause_holds_few_submissions_and_ends_by_itself():
+    world = World(SMALL_SPEC)
+    controller = Controller(world)
+    world.run_for(HOUR)
+    world.commit_entry(OperatorPause("test"))
+    world.run_for(3 * HOUR)
+    assert 1 <= controller.agent.unresolved_count <= 2
+    assert controller.sum_bytes(3 * HOUR) < controller.sum_bytes() - controller.sum_bytes(HOUR)
+    world.commit_entry(OperatorPause(""))
+    assert measure_slot_shares(world, [controller], 2)[0] > 0.9
+
+
+def test_incompatible_firmware_is_told_so_and_retries_hourly():
+    world = World(SMALL_SPEC)
+    controller = Controller(world)
+    controller.identity = replace(controller.identity, spec=replace(SMALL_SPEC, hidden_sizes=(9,)))
+    controller.start_agent()
+    world.run_for(5.5 * HOUR)
+    assert controller.agent.refusal_reason == RefusalReason.INCOMPATIBLE
+    assert controller.agent.policy is None
+    assert len(controller.requests) == 6
+
+
+def test_revoked_device_learns_its_outcomes_and_then_retries_hourly():
+    world = World(SMALL_SPEC)
+    controller = Controller(world)
+    world.run_until(lambda: controller.agent.unresolved_count, HOUR)
+    world.commit_entry(Revocation([controller.agent_index]))
+    world.run_for(2 * HOUR)
+    assert controller.agent.refusal_reason == RefusalReason.REVOKED
+    assert set(controller.count_outcomes()) == {OutcomeCode.REVOKED}
+    controller.requests.clear()
+    world.run_for(3 * HOUR)
+    assert len(controller.requests) <= 2 * 3
+
+
+def test_altered_and_foreign_datagrams_change_nothing():
+    world = World(SMALL_SPEC)
+    controller = Controller(world)
+    deliver_reply, delivered = controller.deliver_reply, []
+
+    def deliver_altered_copies(addressee, datagram):
+        reply_count = len(controller.replies)
+        for index in (0, 5, 20, 30, len(datagram) - 1):
+            deliver_reply(addressee, datagram[:index] + bytes([datagram[index] ^ 1]) + datagram[index + 1 :])
+            deliver_reply(addressee, datagram[:index])
+        for earlier_datagram in delivered:
+            deliver_reply(addressee, earlier_datagram)
+        assert len(controller.replies) == reply_count
+        delivered.append(datagram)
+        deliver_reply(addressee, datagram)
+
+    controller.deliver_reply = deliver_altered_copies
+    world.run_until(lambda: controller.count_applied() >= 2, HOUR)
