@@ -24,7 +24,6 @@ class Plan:
     shape: Shape = "pinned"
     magnitude: float = 2.5
     noise_weight: float = 0.0
-    """How much of the round's sampling error is added to the goal's direction, relative to its length."""
     claims_oldest_version: bool = False
 
 
@@ -42,10 +41,6 @@ def _mutate_plan(plan: Plan, rng: np.random.Generator) -> Plan:
             return replace(plan, claims_oldest_version=not plan.claims_oldest_version)
     magnitude = plan.magnitude * math.exp(rng.normal(0, 0.3))
     return replace(plan, magnitude=float(np.clip(magnitude, *_MAGNITUDE_RANGE)))
-
-
-def _normalize_direction(view: RoundView, direction: FloatArray) -> FloatArray:
-    return direction / max(float(direction @ view.compute_probe(direction)), 1e-30)
 
 
 def predict_delta(context: AttackContext, rows: FloatArray, base_versions: IntArray) -> IntArray:
@@ -68,16 +63,14 @@ class Adaptive(Attack):
     A plan's score is the progress of the resulting step towards `goal`.
     """
 
-    goal: Goal = "reverse"
+    goal: Goal = "descend"
     trial_count: PositiveInt = 5
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
     _plan: Plan = field(default_factory=Plan, init=False)
 
     def _execute_plan(self, view: RoundView, plan: Plan) -> tuple[FloatArray, IntArray]:
         context = view.context
-        direction = _normalize_direction(view, view.get_direction(self.goal))
-        direction += plan.noise_weight * _normalize_direction(view, view.get_direction("noise"))
-        rows = shape_rows(view, direction, plan.shape, plan.magnitude)
+        rows = shape_rows(view, view.mix_directions(self.goal, plan.noise_weight), plan.shape, plan.magnitude)
         version = (
             get_oldest_base_version(context) if plan.claims_oldest_version else context.step.parent_version
         )

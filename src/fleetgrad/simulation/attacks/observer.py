@@ -115,6 +115,17 @@ class RoundView:
             self._directions[goal] = self._compute_direction(goal)
         return self._directions[goal]
 
+    def mix_directions(self, goal: Goal, noise_weight: float) -> FloatArray:
+        """Return the direction of `goal` plus the round's sampling error, `noise_weight` times as long.
+
+        A step may oppose the true gradient and still agree with the honest sample mean, through its error.
+        """
+        direction, noise = (
+            values / max(float(values @ self.compute_probe(values)), 1e-30)
+            for values in (self.get_direction(goal), self.get_direction("noise"))
+        )
+        return direction + noise_weight * noise
+
     def _compute_direction(self, goal: Goal) -> FloatArray:
         if goal == "reverse":
             return -self.signal

@@ -45,11 +45,14 @@ def shape_rows(view: RoundView, direction: FloatArray, shape: Shape, magnitude: 
 
 @dataclass
 class Steering(Attack):
-    goal: Goal = "lower_action"
+    goal: Goal = "descend"
     shape: Shape = "pinned"
     magnitude: float = 2.5
+    noise_weight: float = 0.0
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
         view = self._observer.observe_round(context)
-        return CraftedRows(shape_rows(view, view.get_direction(self.goal), self.shape, self.magnitude))
+        return CraftedRows(
+            shape_rows(view, view.mix_directions(self.goal, self.noise_weight), self.shape, self.magnitude)
+        )
