@@ -124,7 +124,8 @@ class RoundView:
             values / max(float(values @ self.compute_probe(values)), 1e-30)
             for values in (self.get_direction(goal), self.get_direction("noise"))
         )
-        return direction + noise_weight * noise
+        mixture: FloatArray = direction + noise_weight * noise
+        return mixture
 
     def _compute_direction(self, goal: Goal) -> FloatArray:
         if goal == "reverse":
