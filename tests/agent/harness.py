@@ -1,4 +1,4 @@
-"""Real agents against the real gateways, archive and round logic, over an in-memory network in virtual time."""
+"""Real agents against the real gateways, archive and round logic, in memory and in virtual time."""
 
 import hashlib
 import heapq

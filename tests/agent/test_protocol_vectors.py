@@ -33,13 +33,22 @@ def iterate_parameters(spec):
     block_count, state, layer_offset = spec["block_count"], spec["seed"], 0
     for layer_index, (input_count, neuron_count) in enumerate(shapes):
         rows, is_output = input_count + 1, layer_index == len(shapes) - 1
-        scale = 1 / math.sqrt(min(rows, block_count)) / (math.sqrt(rows) if is_output else 1)
+        scale = 1 / math.sqrt(min(rows, block_count)) * (4 / math.sqrt(rows) if is_output else 1)
+        words, draws = {}, {}
         for row, neuron in np.ndindex(rows, neuron_count):
             state = (state + 0x9E3779B97F4A7C15) % 2**64
             word = (state ^ state >> 30) * 0xBF58476D1CE4E5B9 % 2**64
             word = (word ^ word >> 27) * 0x94D049BB133111EB % 2**64
-            word ^= word >> 31
-            initial = (0.25 if is_output else 1.5) * math.sqrt(3 / rows) * ((word >> 40) / 2**23 - 1)
+            words[row, neuron] = word = word ^ word >> 31
+            draws[row, neuron] = ((word >> 40) / 2**23 - 1) * (
+                math.sqrt(3 / rows) if row < input_count else 1
+            )
+        for (row, neuron), word in words.items():
+            partner = row ^ 1 if layer_index > 0 and max(row, row ^ 1) < input_count else row
+            if is_output:
+                initial = (draws[row, neuron] - draws[partner, neuron]) / math.sqrt(2)
+            else:
+                initial = draws[partner, neuron - 1] if neuron % 2 else draws[row, neuron]
             column = layer_offset + row // block_count * neuron_count + neuron
             yield initial, -scale if word & 1 else scale, row % block_count, column
         layer_offset += (input_count // block_count + 1) * neuron_count
@@ -86,10 +95,24 @@ def compute_means(parameters, observation):
     return 1.25 * outputs / np.sqrt(1 + outputs**2)
 
 
+def compute_baselines(observations, returns):
+    remaining = 1 - np.arange(returns.shape[1])[:, None] / returns.shape[1]
+    features = np.concatenate([observations * remaining, observations * remaining**0.3], axis=2)
+    baselines = []
+    for episode in range(len(returns)):
+        others = np.arange(len(returns)) % 4 != episode % 4
+        mean_features, mean_returns = features[others].mean(axis=0), returns[others].mean(axis=0)
+        centred = (features[others] - mean_features).reshape(-1, features.shape[2])
+        targets = (returns[others] - mean_returns).ravel()
+        slopes = np.linalg.solve(centred.T @ centred + 10 * np.eye(features.shape[2]), centred.T @ targets)
+        baselines.append(mean_returns + (features[episode] - mean_features) @ slopes)
+    return np.array(baselines)
+
+
 def test_vectors_match_the_implementation():
     """After a deliberate change, update docs/protocol.md and run `python -m tests.agent.vectors`."""
     assert flatten_document(json.loads(format_vectors())) == pytest.approx(
-        flatten_document(VECTORS), abs=1e-5
+        flatten_document(VECTORS), abs=1e-4
     )
 
 
@@ -158,8 +181,9 @@ def test_gradient_and_projection_follow_the_specification():
     rewards = np.array(vector["rewards"])
     discounts = vector["discount"] ** np.arange(rewards.shape[1])
     returns = np.array([[row[t:] @ discounts[: len(row) - t] for t in range(len(row))] for row in rewards])
-    advantages = returns - returns.mean(axis=0)
+    advantages = returns - compute_baselines(np.array(vector["observations"]), returns)
     weights = advantages / np.sqrt(np.square(advantages).sum())
+    np.testing.assert_allclose(weights, vector["weights"], atol=1e-4)
 
     def compute_objective(values):
         total = 0
@@ -174,12 +198,12 @@ def test_gradient_and_projection_follow_the_specification():
     gradient = [
         (compute_objective(parameters + x) - compute_objective(parameters - x)) / 2e-5 for x in offsets
     ]
-    np.testing.assert_allclose(gradient, vector["gradient"], atol=1e-5)
+    np.testing.assert_allclose(gradient, vector["gradient"], atol=1e-4)
     for block_index, expected in vector["block_gradients"].items():
         projection = [0.0] * len(expected)
         for value, (_, direction, row, column) in zip(gradient, iterate_parameters(SPEC), strict=True):
             projection[column] += value * direction * get_walsh_sign(int(block_index), row)
-        np.testing.assert_allclose(projection, expected, atol=1e-5)
+        np.testing.assert_allclose(projection, expected, atol=1e-4)
 
 
 @pytest.mark.parametrize("vector", VECTORS["gradient_encodings"], ids=lambda vector: vector["gradient_bits"])

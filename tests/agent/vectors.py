@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from fleetgrad.agent.identity import Identity, ReplicaAddress, convert_to_document
+from fleetgrad.learning.advantages import compute_advantages
 from fleetgrad.learning.estimator import compute_full_gradient
 from fleetgrad.learning.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
@@ -36,7 +37,7 @@ from fleetgrad.protocol.messages import (
 
 VECTORS_PATH = Path(__file__).parents[2] / "docs" / "protocol-vectors.json"
 SPEC = PolicySpec(3, 2, "continuous", (12, 9), 1234567, 4, 2**-7, 4, action_std=0.3)
-FULL_SPEC = PolicySpec(27, 1, "continuous", (448, 448), 0, 512, 2**-7, 4, action_std=0.3)
+FULL_SPEC = PolicySpec(27, 1, "continuous", (448, 448), 0, 512, 2**-6, 4, action_std=0.15)
 SERVER_PRIVATE_KEY = bytes(range(32, 64))
 IDENTITY = Identity(
     "building-0042",
@@ -95,7 +96,7 @@ def create_network_vectors(parameters):
 
 def create_gradient_vectors(basis, parameters):
     episodes = Trajectories(
-        draw_reals(8, 3, 4, 3), draw_reals(9, 3, 4, 2), draw_reals(10, 3, 4), np.ones((3, 4), bool)
+        draw_reals(8, 6, 3, 3), draw_reals(9, 6, 3, 2), draw_reals(10, 6, 3), np.ones((6, 3), bool)
     )
     gradient = compute_full_gradient(SPEC, parameters, episodes, discount=0.9)
     return {
@@ -103,6 +104,7 @@ def create_gradient_vectors(basis, parameters):
         "observations": episodes.observations,
         "samples": episodes.samples,
         "rewards": episodes.rewards,
+        "weights": compute_advantages(episodes, 0.9),
         "gradient": gradient,
         "block_gradients": {index: basis.project(gradient, index) for index in (0, 3)},
     }
