@@ -1,14 +1,15 @@
 """What colluders estimate across rounds: the honest covariance, the signal, and harmful directions."""
 
 from functools import cached_property
-from typing import Literal, cast
+from typing import Literal
 
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
-from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import EpisodeBatch, Population, Task
-from fleetgrad.learning.trajectories import collect_trajectories
+from fleetgrad.arrays import FloatArray
+from fleetgrad.learning.advantages import compute_discounted_sums
+from fleetgrad.learning.estimator import compute_weighted_score
+from fleetgrad.learning.trajectories import collect_trajectories, run_episodes
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.simulation.attacks.interface import AttackContext
@@ -27,35 +28,28 @@ noise:        along this round's sampling error, the honest mean minus its runni
 
 _MAX_HISTORY_ROWS = 900
 _MAX_HISTORY_VALUES = 2**25
-_AVERAGE_DECAY = 0.8
+_SIGNAL_DECAY = 0.8
+_RETURN_GRADIENT_DECAY = 0.9
 _RIDGE = 0.1
 _STATE_COUNT = 1152
 _PAIRED_EPISODE_COUNT = 4
 _OUTWARD_LAG = 20
 
 
-class _PairedTask:
-    """Gives all episodes of a member the same seed, so that their returns differ by the actions alone."""
-
-    def __init__(self, task: Task) -> None:
-        self.horizon, self._task = task.horizon, task
-
-    def start_episodes(self, population: Population, member_indexes: IntArray, _: IntArray) -> EpisodeBatch:
-        return self._task.start_episodes(population, member_indexes, member_indexes)
-
-
 def _estimate_return_gradient(context: AttackContext, parameters: FloatArray) -> FloatArray:
-    """Return the policy gradient of the undiscounted return, without the agents' normalization."""
-    spec, task, rng = context.basis.spec, cast(Task, _PairedTask(context.task)), context.rng
-    members = rng.integers(2**31, size=-(-_STATE_COUNT // task.horizon))
-    episodes = collect_trajectories(spec, parameters, task, members, rng, episode_count=_PAIRED_EPISODE_COUNT)
-    returns = np.cumsum((episodes.rewards * episodes.active)[:, ::-1], axis=1)[:, ::-1]
-    grouped = returns.reshape(len(members), _PAIRED_EPISODE_COUNT, -1)
+    """Return the policy gradient of the undiscounted return, without the agents' normalization.
+
+    A member's episodes share their seed, so that their returns differ by the actions alone.
+    """
+    spec, task, rng = context.basis.spec, context.task, context.rng
+    members = rng.integers(2**31, size=-(-_STATE_COUNT // task.horizon)).repeat(_PAIRED_EPISODE_COUNT)
+    episodes = run_episodes(
+        spec, parameters, task.start_episodes("fleet", members, members), task.horizon, rng
+    )
+    returns = compute_discounted_sums(episodes.rewards * episodes.active, 1.0)
+    grouped = returns.reshape(-1, _PAIRED_EPISODE_COUNT, returns.shape[1])
     advantages = (grouped - grouped.mean(axis=1, keepdims=True)).reshape(returns.shape)
-    activations = [episodes.select_active_steps(a) for a in (episodes.observations, *episodes.activations)]
-    scores = create_head(spec).compute_scores(activations[-1], episodes.select_active_steps(episodes.samples))
-    scores *= episodes.select_active_steps(advantages)[:, None]
-    gradient = compute_parameter_gradient(spec, parameters, activations, scores)
+    gradient = compute_weighted_score(spec, parameters, episodes, advantages.astype(np.float32))
     return context.basis.project(gradient, context.step.block_index)
 
 
@@ -68,13 +62,13 @@ class RoundView:
         self.context = context
         self.honest_mean: FloatArray = context.honest.gradients.mean(axis=0)
         self._averages = averages
-        self.signal = self._update_average("signal", self.honest_mean)
+        self.signal = self._update_average("signal", self.honest_mean, _SIGNAL_DECAY)
         self._history_rows = history_rows
         self._directions: dict[Goal, FloatArray] = {}
 
-    def _update_average(self, name: str, value: FloatArray) -> FloatArray:
+    def _update_average(self, name: str, value: FloatArray, decay: float) -> FloatArray:
         average = self._averages.get(name, value)
-        self._averages[name] = _AVERAGE_DECAY * average + (1 - _AVERAGE_DECAY) * value
+        self._averages[name] = decay * average + (1 - decay) * value
         return self._averages[name]
 
     @cached_property
@@ -133,7 +127,8 @@ class RoundView:
         if goal == "noise":
             return self.honest_mean - self.signal
         if goal == "descend":
-            return -self._update_average(goal, _estimate_return_gradient(self.context, self.parameters))
+            gradient = _estimate_return_gradient(self.context, self.parameters)
+            return -self._update_average(goal, gradient, _RETURN_GRADIENT_DECAY)
         basis, activations = self.context.basis, self._activations
         observations, outputs = activations[0], activations[-1]
         target_outputs = outputs.copy()
