@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import signal
 import subprocess
 import sys
 import threading
@@ -13,6 +12,7 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
@@ -21,6 +21,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import Reply
 from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.launcher import wait_for_exit
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.server.cluster.processes import create_parent_death_hook
 from fleetgrad.simulation.faults.live.clients import ClientGroup, enrol_identities
@@ -142,8 +143,11 @@ class Testbed:
             if fleet.poll() is not None:
                 raise FleetgradError(f"the fleet exited early: {log_path.read_text()[-2000:]}")
         finally:
-            fleet.send_signal(signal.SIGINT)
+            # The workers notice that their parent is gone, and close their histories.
+            workers = psutil.Process(fleet.pid).children() if fleet.poll() is None else []
+            fleet.kill()
             fleet.wait()
+            wait_for_exit(workers, PROGRESS_TIMEOUT_SECONDS)
 
     @contextlib.contextmanager
     def run_hostile_clients(self, name: str, client_count: int, requests_per_second: float) -> Iterator[None]:
