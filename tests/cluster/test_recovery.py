@@ -146,13 +146,14 @@ def test_member_with_a_corrupt_file_is_replaced(cluster, target):
 
 @pytest.mark.fault
 def test_corrupt_value_in_etcd_is_never_archived(cluster):
-    cluster.assert_recovered()  # B's archiver now reads from etcd, not from its peers as during startup
+    cluster.assert_recovered()
     member_id = cluster.get_member_id(B)
     cluster.signal_process(B, "archiver", signal.SIGSTOP)
-    cluster.commit_entries(1, [B])
     database_path = cluster.configs[B].etcd_path / "member" / "snap" / "db"
-    wait_until(lambda: cluster.committed[-1] in database_path.read_bytes())
-    corrupt_entry(database_path, cluster.committed[-1])
+    for _ in range(2):  # etcd can serve its most recent write from memory.
+        cluster.commit_entries(1, [B], size=3000)
+        wait_until(lambda: cluster.committed[-1] in database_path.read_bytes())
+    corrupt_entry(database_path, cluster.committed[-2])
     cluster.signal_process(B, "archiver", signal.SIGCONT)
     wait_until(lambda: member_id not in {member.id for member in cluster.list_members(A)})
     cluster.assert_recovered()

@@ -36,6 +36,7 @@ class KeyValue(msgspec.Struct):
 class ResponseHeader(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
+    raft_term: int = 0
 
 
 class RangeResponse(msgspec.Struct):

@@ -26,6 +26,7 @@ MAX_ARCHIVE_DELAY_SECONDS = 3.0
 
 _LEADER_KEY = KEY_PREFIX + b"learner"
 _ARCHIVE_POLL_SECONDS = 0.5
+_LATE_HEARTBEAT_SECONDS = 0.3
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +52,8 @@ class LearnerElection:
         self._thread = threading.Thread(target=lambda: asyncio.run(self._run()), name="election", daemon=True)
         self._stop_requested = threading.Event()
         self._heartbeat: bytes | None = None
-        self._heartbeat_time = time.monotonic()
+        self._raft_term = 0
+        self._takeover_time = -float("inf")
         self._renewal_time = -float("inf")
         self._archive_current_time = -float("inf")
 
@@ -89,7 +91,7 @@ class LearnerElection:
             while not self._stop_requested.is_set():
                 with contextlib.suppress(EtcdError):
                     await self._run_election_step(etcd)
-                remaining_seconds = self._heartbeat_time + TAKEOVER_SECONDS - time.monotonic()
+                remaining_seconds = self._takeover_time - time.monotonic()
                 is_takeover_near = 0 < remaining_seconds < HEARTBEAT_SECONDS
                 await asyncio.sleep(remaining_seconds if is_takeover_near else HEARTBEAT_SECONDS)
             monitor.cancel()
@@ -109,11 +111,11 @@ class LearnerElection:
     async def _run_election_step(self, etcd: EtcdClient) -> None:
         is_eligible = time.monotonic() - self._archive_current_time < MAX_ARCHIVE_DELAY_SECONDS
         if not (is_eligible and self.leader_name == self._config.name):
-            self._record_heartbeat((await etcd.read_local(build_get(_LEADER_KEY))).get_value(0))
-            is_vacant = self._heartbeat is None or time.monotonic() - self._heartbeat_time >= TAKEOVER_SECONDS
-            if not (is_eligible and is_vacant):
+            response = await etcd.read_local(build_get(_LEADER_KEY))
+            self._record_heartbeat(response.get_value(0), response.header.raft_term)
+            if not is_eligible or time.monotonic() < self._takeover_time:
                 return
-        heartbeat = f"{self._config.name} {secrets.token_hex(8)}".encode()
+        heartbeat = f"{self._config.name} {self._raft_term} {secrets.token_hex(8)}".encode()
         start_time = time.monotonic()
         response = await etcd.run_transaction(
             build_comparison(_LEADER_KEY, self._heartbeat),
@@ -121,13 +123,21 @@ class LearnerElection:
             [build_get(_LEADER_KEY)],
             2 * TAKEOVER_SECONDS,
         )
-        self._record_heartbeat(heartbeat if response.succeeded else response.get_value(0))
+        self._record_heartbeat(
+            heartbeat if response.succeeded else response.get_value(0), response.header.raft_term
+        )
         if self._heartbeat == heartbeat:
             self._renewal_time = start_time
 
-    def _record_heartbeat(self, heartbeat: bytes | None) -> None:
-        if heartbeat == self._heartbeat:
+    def _record_heartbeat(self, heartbeat: bytes | None, raft_term: int) -> None:
+        self._raft_term = raft_term
+        if heartbeat is None or heartbeat == self._heartbeat:
             return
         if _decode_name(heartbeat) != self.leader_name:
             logger.info("the active learner is on %s", _decode_name(heartbeat))
-        self._heartbeat, self._heartbeat_time = heartbeat, time.monotonic()
+        # A new etcd leader commits the heartbeat that was in flight when its predecessor failed. That is no
+        # evidence of a live learner, so it postpones the takeover only until the next heartbeat is due.
+        is_late = _decode_name(heartbeat) == self.leader_name and int(heartbeat.split()[1]) < raft_term
+        delay_seconds = _LATE_HEARTBEAT_SECONDS if is_late else TAKEOVER_SECONDS
+        self._heartbeat = heartbeat
+        self._takeover_time = max(self._takeover_time, time.monotonic() + delay_seconds)
