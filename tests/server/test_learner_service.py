@@ -6,6 +6,7 @@ import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
+from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Revocation
 from fleetgrad.coordinator.manifest import decode_manifest
@@ -15,8 +16,9 @@ from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH
 from fleetgrad.server.learner import candidates, service
+from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.worker import StepError, StepWorker
-from tests.coordinator.harness import Client, Coordinator, ThresholdLearner
+from tests.coordinator.harness import SERVER_PRIVATE_KEY, Client, Coordinator, ThresholdLearner
 from tests.server.harness import MemoryLog, await_condition, find_free_port, run_in_background
 
 
@@ -43,7 +45,10 @@ class Replica:
         self.learner = CountingLearner()
         self.election = SimpleNamespace(is_leader=True)
         self._follower = ArchiveFollower(path)
-        self._service = service.LearnerService(self._follower, self.log, self, StepWorker(path, self.learner))
+        self.mirror = PendingMirror(self._follower.archive, SERVER_PRIVATE_KEY)
+        self._service = service.LearnerService(
+            self._follower, self.log, self, self.mirror, StepWorker(path, self.learner)
+        )
 
     async def collect_candidates(self, state):
         return self.coordinator.list_candidates()
@@ -123,6 +128,31 @@ def test_stalled_step_times_out(replica, monkeypatch):
             replica.close_rounds()
     finally:
         release.set()
+
+
+def test_submissions_of_a_lost_gateway_are_applied_once_from_the_mirror(replica):
+    replica.mirror.add_candidates(0, replica.coordinator.list_candidates())
+    for agent_index in (1, 2):
+        replica.coordinator.gateways[0].pending.remove_agent(agent_index)
+    replica.mirror.add_candidates(0, replica.coordinator.list_candidates())
+    assert [body.row_count for body in replica.close_rounds(2)[:2]] == [5, 0]
+
+
+def test_mirror_offers_only_the_open_slots_and_the_active_block_and_forgets_decided_keys():
+    coordinator = Coordinator(agent_count=40, min_window_rounds=4, max_window_rounds=4)
+    mirror = PendingMirror(coordinator.archive, SERVER_PRIVATE_KEY)
+    for client in coordinator.clients:
+        client.submit(client.create_submission())
+    pending = coordinator.gateways[0].pending.list_candidates(lambda _: True, 0)
+    mirror.add_candidates(1, pending)
+    assert mirror.list_candidates(coordinator.state) == []
+    mirror.add_candidates(0, pending)
+    assert mirror.list_candidates(replace(coordinator.state, version=10)) == []
+    for _ in range(8):
+        assert mirror.list_candidates(coordinator.state) == coordinator.list_candidates()
+        coordinator.close_round()
+        mirror.add_candidates(0, [])
+    assert coordinator.state.version >= 3
 
 
 def test_collector_proceeds_without_dead_and_frozen_gateways_and_returns_to_a_recovered_one():

@@ -3,8 +3,8 @@
 import argparse
 import asyncio
 import contextlib
-import gc
 import datetime
+import gc
 import json
 import logging
 import signal

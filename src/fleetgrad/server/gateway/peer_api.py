@@ -9,7 +9,8 @@ STATUS_PATH = "/v1/status"
 
 
 class CandidateQuery(msgspec.Struct, frozen=True):
-    span: SlotSpan
+    span: SlotSpan | None
+    """None for every pending submission, whatever its slot."""
     block_index: int
 
 

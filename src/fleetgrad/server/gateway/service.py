@@ -115,6 +115,10 @@ class GatewayService:
 
     async def _serve_candidates(self, request: web.Request) -> web.Response:
         query = msgspec.msgpack.decode(await request.read(), type=CandidateQuery)
+        if query.span is None:
+            return create_document_response(
+                self._gateway.pending.list_candidates(lambda _: True, query.block_index)
+            )
         return create_document_response(self._gateway.list_candidates(query.span, query.block_index))
 
     async def _serve_status(self, request: web.Request) -> web.Response:

@@ -15,10 +15,24 @@ from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, CandidateQuery
 DEFAULT_WAIT_SECONDS = 0.4
 UNRESPONSIVE_WAIT_SECONDS = 0.05
 MAX_WAIT_SECONDS = 3.0
+FETCH_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 
 _DECODER = msgspec.msgpack.Decoder(list[Candidate])
 
 logger = logging.getLogger(__name__)
+
+
+async def fetch_candidates(
+    session: aiohttp.ClientSession, url: str, query: CandidateQuery
+) -> list[Candidate]:
+    """Raises one of `FETCH_ERRORS`."""
+    async with session.post(
+        url + CANDIDATES_PATH,
+        data=msgspec.msgpack.encode(query),
+        timeout=aiohttp.ClientTimeout(total=MAX_WAIT_SECONDS),
+        raise_for_status=True,
+    ) as response:
+        return _DECODER.decode(await response.read())
 
 
 class CandidateCollector:
@@ -34,10 +48,12 @@ class CandidateCollector:
         self._requests: set[asyncio.Task[list[Candidate]]] = set()
 
     async def collect_candidates(self, state: State) -> list[Candidate]:
-        query = msgspec.msgpack.encode(CandidateQuery(state.slot_span, state.active_block))
+        query = CandidateQuery(state.slot_span, state.active_block)
         start_time = time.monotonic()
         wait_seconds = dict(self._wait_seconds)
-        requests = {url: asyncio.create_task(self._fetch_candidates(url, query)) for url in wait_seconds}
+        requests = {
+            url: asyncio.create_task(self._fetch_timed_candidates(url, query)) for url in wait_seconds
+        }
         for url, request in requests.items():
             self._requests.add(request)  # a late request keeps running, to measure the response time
             request.add_done_callback(self._requests.discard)
@@ -50,19 +66,13 @@ class CandidateCollector:
                 self._record_failure(url, f"no response within {wait_seconds[url]:.2f} s")
         return candidates
 
-    async def _fetch_candidates(self, url: str, query: bytes) -> list[Candidate]:
+    async def _fetch_timed_candidates(self, url: str, query: CandidateQuery) -> list[Candidate]:
         start_time = time.monotonic()
         try:
-            async with self._session.post(
-                url + CANDIDATES_PATH,
-                data=query,
-                timeout=aiohttp.ClientTimeout(total=MAX_WAIT_SECONDS),
-                raise_for_status=True,
-            ) as response:
-                candidates = _DECODER.decode(await response.read())
+            candidates = await fetch_candidates(self._session, url, query)
         except TimeoutError:
             return []
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        except FETCH_ERRORS as error:
             self._record_failure(url, f"{type(error).__name__}: {error}")
             return []
         response_seconds = time.monotonic() - start_time

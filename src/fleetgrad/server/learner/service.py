@@ -12,6 +12,7 @@ from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
+from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.worker import StepWorker
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
@@ -34,11 +35,17 @@ class Election(Protocol):
 
 class LearnerService:
     def __init__(
-        self, follower: ArchiveFollower, log: CommitLog, collector: CandidateCollector, worker: StepWorker
+        self,
+        follower: ArchiveFollower,
+        log: CommitLog,
+        collector: CandidateCollector,
+        mirror: PendingMirror,
+        worker: StepWorker,
     ) -> None:
         self._follower = follower
         self._log = log
         self._collector = collector
+        self._mirror = mirror
         self._worker = worker
 
     async def close_rounds(self, election: Election) -> None:
@@ -65,6 +72,7 @@ class LearnerService:
         pulled_state, close_time = self._follower.state, self._follower.clock.close_time
         start_time = time.monotonic()
         candidates = await self._collector.collect_candidates(pulled_state)
+        candidates += self._mirror.list_candidates(pulled_state)
         pull_end_time = time.monotonic()
         timeout_seconds = max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(pulled_state))
         try:

@@ -1,0 +1,74 @@
+"""Every learner's copy of the pending submissions, so that losing a replica does not pause a round.
+
+A replica holds a third of a round, and its agents were told to wait. Without their submissions, a round of
+375 slots falls to about the minimum row count (journal/pending-mirror.md).
+"""
+
+import asyncio
+import contextlib
+import time
+
+import aiohttp
+
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.slots import SlotAssigner
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.gateway.peer_api import CandidateQuery
+from fleetgrad.server.learner.candidates import FETCH_ERRORS, fetch_candidates
+from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.storage.archive import Archive
+
+MAX_MIRRORED_ROUND_SIZE = 1000
+"""In larger rounds the adversary bound has a smaller tail, so two replicas alone hold enough rows."""
+_POLLS_PER_ROUND = 20
+_MIN_INTERVAL_SECONDS = 0.35
+_MAX_DUTY_CYCLE = 0.05
+
+
+class PendingMirror:
+    def __init__(self, archive: Archive, server_private_key: bytes) -> None:
+        self._archive = archive
+        self._slots = SlotAssigner(server_private_key)
+        self._candidates: dict[tuple[int, int], Candidate] = {}
+        self._block_index = archive.state.active_block
+        self._pruned_index = archive.head_index
+
+    def add_candidates(self, block_index: int, candidates: list[Candidate]) -> None:
+        """Keep `candidates` until they are decided, even if their gateway restarts without them."""
+        state = self._archive.state
+        if state.active_block != self._block_index:
+            self._candidates, self._block_index = {}, state.active_block
+        if block_index == self._block_index:
+            self._candidates.update({(c.agent_index, c.sequence): c for c in candidates})
+        if state.head_index != self._pruned_index:
+            self._pruned_index = state.head_index
+            decided_keys = self._archive.find_decided_keys(list(self._candidates))
+            revoked = self._archive.find_revoked({agent_index for agent_index, _ in self._candidates})
+            self._candidates = {
+                key: candidate
+                for key, candidate in self._candidates.items()
+                if key not in decided_keys and candidate.agent_index not in revoked
+            }
+
+    def list_candidates(self, state: State) -> list[Candidate]:
+        """Return those with a slot in the open span. `close_round` drops duplicates and decided keys."""
+        if state.active_block != self._block_index:
+            return []
+        span = state.slot_span
+        return [c for c in self._candidates.values() if self._slots.has_slot(c.agent_index, span)]
+
+    async def poll_gateway(self, session: aiohttp.ClientSession, url: str) -> None:
+        while True:
+            state, response_seconds = self._archive.state, 0.0
+            population = max(state.active_count, state.config.min_active_agents)
+            candidates = []
+            if population / state.window.round_count <= MAX_MIRRORED_ROUND_SIZE:
+                start_time = time.monotonic()
+                with contextlib.suppress(*FETCH_ERRORS):
+                    candidates = await fetch_candidates(
+                        session, url, CandidateQuery(None, state.active_block)
+                    )
+                    response_seconds = time.monotonic() - start_time
+            self.add_candidates(state.active_block, candidates)
+            interval_seconds = max(get_round_wall_seconds(state) / _POLLS_PER_ROUND, _MIN_INTERVAL_SECONDS)
+            await asyncio.sleep(max(interval_seconds, response_seconds / _MAX_DUTY_CYCLE))
