@@ -12,7 +12,18 @@ pytestmark = [pytest.mark.fault, pytest.mark.timeout(3600)]
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize(
     "prefix",
-    ["kill/", "pause/", "stage/kill", "stage/pause", "network/", "majority/", "clock/", "disk/", "load/"],
+    [
+        "kill/",
+        "pause/",
+        "stage/kill",
+        "stage/pause",
+        "network/",
+        "majority/",
+        "clock/",
+        "disk/",
+        "operator/",
+        "load/",
+    ],
 )
 def test_cluster_keeps_every_promise_and_recovers(tmp_path, prefix, replica_count):
     command = [sys.executable, "-m", "fleetgrad.simulation.faults.live", tmp_path / "campaign", prefix]

@@ -6,12 +6,13 @@ import statistics
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import get_args
 
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.faults.live.failpoints import STAGES
-from fleetgrad.simulation.faults.live.injector import Injector
+from fleetgrad.simulation.faults.live.injector import DiskLoss, Injector
 from fleetgrad.simulation.faults.live.testbed import LivenessError, wait_until
 
 PROCESS_NAMES = ("supervisor", "etcd", "archiver", "gateway-0", "learner", "admin")
@@ -137,43 +138,47 @@ def jump_clock(injector: Injector) -> None:
     failpoints.set_clock_offset(0.0)
 
 
-def replace_disks(is_old: bool, injector: Injector) -> None:
+def replace_disks(kind: DiskLoss, injector: Injector) -> None:
     names = injector.choose_replicas(injector.minority_count)
-    copy_paths = [injector.copy_disk(name) if is_old else None for name in names]
+    replacements = [injector.prepare_disk_loss(name, kind) for name in names]
     injector.expect_progress_without([])
     with injector.kill_replicas(names):
-        for name, copy_path in zip(names, copy_paths, strict=True):
-            injector.replace_disk(name, copy_path)
+        for replace_disk in replacements:
+            replace_disk()
 
 
-def replace_disk_of_last_witness(is_old: bool, injector: Injector) -> None:
+def replace_disk_in_bare_majority(kind: DiskLoss, injector: Injector) -> None:
     """A bare majority commits. One of it loses its disk and meets the rest, none of which has the version.
 
     Plain etcd elects a leader here and loses the commit.
     """
     cluster, names = injector.cluster, injector.choose_replicas(len(injector.cluster.names))
-    lagging_names, [amnesic_name, *witness_names] = (
+    lagging_names, [reverted_name, *holder_names] = (
         names[: injector.minority_count],
         names[injector.minority_count :],
     )
-    copy_path = injector.copy_disk(amnesic_name) if is_old else None
+    replace_disk = injector.prepare_disk_loss(reverted_name, kind)
+    for _ in range(2):  # the peers record the disk's progress once a second
+        injector.expect_progress_without([])
     with injector.isolate_replicas(lagging_names):
         injector.expect_progress_without(lagging_names)
-        cluster.kill_replicas(amnesic_name, *witness_names)
-    injector.replace_disk(amnesic_name, copy_path)
-    cluster.start_replica(amnesic_name)
+        cluster.kill_replicas(reverted_name, *holder_names)
+    replace_disk()
+    cluster.start_replica(reverted_name)
     end_time = time.monotonic() + 8.0
     while time.monotonic() < end_time:
         injector.expect_refusals(lagging_names)
         time.sleep(0.5)
-    for name in witness_names:
+    for name in holder_names:
         cluster.start_replica(name)
 
 
 def crash_during_rejoin(injector: Injector) -> None:
     names = injector.choose_replicas(1)
+    replace_disk = injector.prepare_disk_loss(names[0], injector.rng.choice(get_args(DiskLoss)))
+    injector.expect_progress_without([])
     with injector.kill_replicas(names):
-        injector.replace_disk(names[0], None)
+        replace_disk()
     wait_until(lambda: "etcd" in injector.cluster.list_processes(names[0]), "etcd to start")
     injector.sleep_randomly(1.0)
     with injector.kill_replicas(injector.rng.choice((names, injector.cluster.names))):
@@ -197,6 +202,21 @@ def fill_disks(injector: Injector) -> None:
             with injector.kill_replicas(names):
                 injector.expect_progress_without(names)
             injector.expect_progress_without(names)
+
+
+def roll_back_during_step(injector: Injector) -> None:
+    """An operator's rollback takes the index for which a paused learner has built its entry."""
+    name = injector.stop_at_stage("before_append")
+    with injector.pause_replicas([name], "learner"):
+        AdminClient(injector.cluster.layout.directory).roll_back_policy(injector.testbed.served_version - 1)
+
+
+def pause_training_during_failover(injector: Injector) -> None:
+    admin = AdminClient(injector.cluster.layout.directory)
+    with injector.kill_replicas([injector.stop_at_stage("before_append")]):
+        admin.pause_training("fault test")
+        time.sleep(_AMBIGUOUS_SECONDS)
+    admin.resume_training()
 
 
 def _measure_fleet_rate(injector: Injector, fleet_indexes: set[int]) -> float:
@@ -256,14 +276,17 @@ FAULTS: dict[str, Callable[[Injector], None]] = {
     "majority/partition": partition_all,
     "majority/ambiguous_append": time_out_append,
     "clock/jump": jump_clock,
-    "disk/old": partial(replace_disks, True),
-    "disk/empty": partial(replace_disks, False),
-    "disk/old_last_witness": partial(replace_disk_of_last_witness, True),
-    "disk/empty_last_witness": partial(replace_disk_of_last_witness, False),
+    **{f"disk/{kind}": partial(replace_disks, kind) for kind in get_args(DiskLoss)},
+    **{
+        f"disk/bare_majority_{kind}": partial(replace_disk_in_bare_majority, kind)
+        for kind in get_args(DiskLoss)
+    },
     "disk/crash_during_rejoin": crash_during_rejoin,
     **{
         f"disk/corrupt_{name}": partial(corrupt_disk, pattern) for name, pattern in _CORRUPTIBLE_FILES.items()
     },
     "disk/full": fill_disks,
+    "operator/rollback": roll_back_during_step,
+    "operator/pause": pause_training_during_failover,
     "load/flood": flood_gateways,
 }

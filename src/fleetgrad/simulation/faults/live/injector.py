@@ -6,18 +6,23 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Literal
 
 import psutil
 
 from fleetgrad.protocol.messages import Refusal, RefusalReason
+from fleetgrad.server.cluster.markers import MarkerStore
 from fleetgrad.simulation.faults.live.failpoints import STAGES, Failpoints
 from fleetgrad.simulation.faults.live.sandbox import Sandbox
 from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, wait_until
 
 REFUSAL_TIMEOUT_SECONDS = 5.0
 _REFUSAL_PROBE_COUNT = 4
+
+DiskLoss = Literal["empty", "copy", "snapshot"]
+"""A copy of the files shows in their metadata. A block-level snapshot leaves no trace on the machine."""
 
 
 class Injector:
@@ -113,22 +118,27 @@ class Injector:
     def get_data_path(self, name: str) -> Path:
         return self.cluster.configs[name].data_path
 
-    def copy_disk(self, name: str) -> Path:
-        """Return a crash-consistent copy of the replica's data directory."""
-        copy_path = self.testbed.directory / f"{name}-copy"
+    def prepare_disk_loss(self, name: str, kind: DiskLoss) -> Callable[[], None]:
+        """Return a function that empties the stopped replica's disk, or restores its present contents."""
+        data_path, copy_path = self.get_data_path(name), self.testbed.directory / f"{name}-copy"
+        markers = MarkerStore(self.cluster.configs[name])
         with self.pause_replicas([name]):
-            return shutil.copytree(self.get_data_path(name), copy_path)
+            shutil.copytree(data_path, copy_path)
+            marker = markers.load_marker()
 
-    def replace_disk(self, name: str, copy_path: Path | None) -> None:
-        """Empty the data directory of a stopped replica, and fill it from a copy if one is given."""
-        for path in self.get_data_path(name).iterdir():
-            if path.is_dir():
-                shutil.rmtree(path)
-            else:
-                path.unlink()
-        if copy_path is not None:
-            shutil.copytree(copy_path, self.get_data_path(name), dirs_exist_ok=True)
+        def replace_disk() -> None:
+            for path in data_path.iterdir():
+                if path.is_dir():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+            if kind != "empty":
+                shutil.copytree(copy_path, data_path, dirs_exist_ok=True)
+            if kind == "snapshot":
+                markers.save_marker(marker)
             shutil.rmtree(copy_path)
+
+        return replace_disk
 
     def corrupt_file(self, path: Path) -> None:
         """Truncate the file, or overwrite random ranges of the part that holds data."""
