@@ -80,4 +80,14 @@ def print_run_result(result: RunResult, output_directory: Path | None, as_json: 
     document = msgspec.to_builtins(result.report)
     if not as_json:
         del document["curve"], document["mean_diagnostics"]
+        document["groups"] = [
+            {
+                "group": group.group,
+                "return": group.final_return,
+                "thermostat": group.thermostat_return,
+                "applied": group.applied_count,
+                "refused": f"{group.refusal_rate:.2%}",
+            }
+            for group in result.report.groups
+        ]
     print_result(document, as_json)

@@ -27,6 +27,7 @@ class GroupResult(msgspec.Struct):
     final_return: float | None
     thermostat_return: float | None
     applied_count: int
+    applied_per_online_hour: float | None
     refusal_counts: dict[str, int]
     refusal_rate: float
 
@@ -162,12 +163,14 @@ class RunRecorder:
             }
             applied_count = counts.pop("applied", 0)
             rows = labels == group
+            online_hours = statistics.online_seconds_by_group.get(group, 0) / 3600
             results.append(
                 GroupResult(
                     group,
                     float(final_returns[rows].mean()) if rows.any() else None,
                     float(thermostat_returns[rows].mean()) if rows.any() else None,
                     applied_count,
+                    applied_count / online_hours if online_hours else None,
                     dict(sorted(counts.items())),
                     sum(counts.values()) / max(applied_count + sum(counts.values()), 1),
                 )

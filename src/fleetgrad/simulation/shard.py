@@ -163,9 +163,11 @@ class Shard(AgentListener):
             self._schedule(now + delay, self._deliver, member, datagram)
 
     def get_statistics(self, now: float) -> FleetStatistics:
-        online_members = [m for m in self._members.values() if m.host and not m.is_adversary]
-        open_seconds = sum(now - member.session_start for member in online_members)
-        return FleetStatistics.combine([self._statistics, FleetStatistics(online_seconds=open_seconds)])
+        statistics = FleetStatistics.combine([self._statistics])
+        for member in self._members.values():
+            if member.host:
+                statistics.add_online_time(member.groups, now - member.session_start)
+        return statistics
 
     def record_request(self, name: str, request: Request, now: float) -> None:
         self._listener.record_request(name, request, now)
@@ -232,7 +234,7 @@ class Shard(AgentListener):
         self._schedule_poll(member, now)
 
     def _disconnect(self, member: Member, sessions: Iterator[tuple[float, float]], now: float) -> None:
-        self._statistics.online_seconds += now - member.session_start
+        self._statistics.add_online_time(member.groups, now - member.session_start)
         member.host, member.poll_time = "", math.inf
         self._schedule_session(member.index, sessions)
 

@@ -1,7 +1,7 @@
 """What the simulated controllers experienced, measured at their links and not by their own meters."""
 
-from collections import Counter, deque
-from collections.abc import Iterable
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from fleetgrad.agent.meter import HOUR_SECONDS
@@ -35,6 +35,12 @@ class FleetStatistics:
     max_bytes_in_any_hour: int = 0
     outcome_counts: Counter[tuple[str, str]] = field(default_factory=Counter)
     """By (group, outcome). The groups are "honest", "adversary", "slow_link" and each building type."""
+    online_seconds_by_group: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+
+    def add_online_time(self, groups: Sequence[str], seconds: float) -> None:
+        self.online_seconds += seconds if "honest" in groups else 0
+        for group in groups:
+            self.online_seconds_by_group[group] += seconds
 
     @classmethod
     def combine(cls, parts: Iterable["FleetStatistics"]) -> "FleetStatistics":
@@ -45,4 +51,6 @@ class FleetStatistics:
             total.online_seconds += part.online_seconds
             total.max_bytes_in_any_hour = max(total.max_bytes_in_any_hour, part.max_bytes_in_any_hour)
             total.outcome_counts += part.outcome_counts
+            for group, seconds in part.online_seconds_by_group.items():
+                total.online_seconds_by_group[group] += seconds
         return total
