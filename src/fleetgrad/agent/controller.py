@@ -84,6 +84,10 @@ class Agent:
         """Return the traffic of the last hour, with the transport's overhead."""
         return self._channel.meter.sum_recent_bytes(HOUR_SECONDS, now)
 
+    def record_extra_bytes(self, byte_count: int, now: float) -> None:
+        """Charge the budget with traffic that the agent cannot see, such as TCP's retransmissions."""
+        self._channel.meter.record_bytes(byte_count, now)
+
     def poll(self, now: float) -> list[Transmission]:
         """Do what is due. The state is saved before the transmissions are returned."""
         self._channel.expire_requests(now)

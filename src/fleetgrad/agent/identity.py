@@ -1,12 +1,14 @@
 """The provisioning file: what a controller must know before its first request."""
 
 import json
+import struct
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
+from typing import get_args
 
 from fleetgrad.agent.store import Document, write_private_file
 from fleetgrad.errors import InputError
-from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.policy.spec import ActionKind, PolicySpec
 from fleetgrad.protocol.envelope import KEY_SIZE
 
 IDENTITY_FORMAT_VERSION = 1
@@ -53,10 +55,28 @@ def read_identity(path: Path) -> Identity:
             replicas=tuple(ReplicaAddress(**replica) for replica in document["replicas"]),
             spec=PolicySpec(**{**document["spec"], "hidden_sizes": tuple(document["spec"]["hidden_sizes"])}),
         )
+        _validate_identity(identity)
     except KeyError as error:
         raise InputError(f"{path}: field {error} is missing") from error
-    except (OSError, TypeError, ValueError) as error:
+    except (OSError, TypeError, ValueError, struct.error) as error:
         raise InputError(f"{path}: {error}") from error
-    if {len(identity.private_key), len(identity.server_public_key)} != {KEY_SIZE} or not identity.replicas:
-        raise InputError(f"{path}: expected two keys of {KEY_SIZE} bytes and at least one replica")
     return identity
+
+
+def _validate_identity(identity: Identity) -> None:
+    spec = identity.spec
+    if not (isinstance(identity.name, str) and identity.name):
+        raise ValueError(f"name={identity.name!r} is not a nonempty string")
+    if {len(identity.private_key), len(identity.server_public_key)} != {KEY_SIZE}:
+        raise ValueError(f"private_key and server_public_key must each have {KEY_SIZE} bytes")
+    if not identity.replicas:
+        raise ValueError("replicas is empty")
+    for replica in identity.replicas:
+        ports = (replica.udp_port, replica.http_port)
+        if not (isinstance(replica.host, str) and all(type(p) is int and 0 < p < 2**16 for p in ports)):
+            raise ValueError(f"{replica} needs a host and two ports from 1 to 65535")
+    # Computing the fingerprint checks the type and range of every number.
+    if not (
+        spec.fingerprint and spec.action_kind in get_args(ActionKind) and spec.block_count.bit_count() == 1
+    ):
+        raise ValueError(f"action_kind={spec.action_kind!r} or block_count={spec.block_count} is invalid")

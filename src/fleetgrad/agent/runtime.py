@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import hashlib
 import logging
 import threading
 import time
@@ -18,9 +19,11 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.sources import GradientSource
 from fleetgrad.agent.store import FileStore
 from fleetgrad.agent.transports import HttpTransport, Transport, UdpTransport
+from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import encode_gradient
+from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import RefusalReason
 
 TransportName = Literal["udp", "http"]
@@ -61,8 +64,7 @@ class AgentRuntime:
     ) -> None:
         if transport not in _TRANSPORTS:
             raise InputError(f"transport={transport!r} is not one of {list(_TRANSPORTS)}")
-        if basis.spec != identity.spec:
-            raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={identity.spec}")
+        _validate_basis(basis, identity.spec)
         self._basis = basis
         self._source = source
         self._rng = np.random.default_rng()
@@ -126,6 +128,8 @@ class AgentRuntime:
                 logger.error(
                     "agent name=%r is refused as %s: %s", agent.identity.name, reason.name, _ADVICE[reason]
                 )
+        if byte_count := self._transport.take_retransmitted_bytes():
+            agent.record_extra_bytes(byte_count, time.monotonic())
         if agent.next_poll_time <= time.monotonic():
             for transmission in agent.poll(time.monotonic()):
                 self._transport.send_request(transmission)
@@ -143,11 +147,28 @@ class AgentRuntime:
                 request.min_base_version,
             )
             return
-        gradients = {
-            index: encode_gradient(self._basis.spec, self._basis.project(gradient.values, index), self._rng)
-            for index in request.block_indexes
-        }
+        gradients = encode_blocks(self._basis, gradient.values, request.block_indexes, self._rng)
         self._agent.submit(replace(request, policy=gradient.policy), gradients)
+
+
+def encode_blocks(
+    basis: BlockBasis, full_gradient: FloatArray, block_indexes: tuple[int, ...], rng: np.random.Generator
+) -> dict[int, bytes]:
+    return {
+        index: encode_gradient(basis.spec, basis.project(full_gradient, index), rng)
+        for index in block_indexes
+    }
+
+
+def _validate_basis(basis: BlockBasis, spec: PolicySpec) -> None:
+    if basis.spec != spec:
+        raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={spec}")
+    digest = hashlib.blake2b(basis.initial_parameters.astype("<f4").tobytes(), digest_size=16).hexdigest()
+    if spec.initial_weights_digest not in ("", digest):
+        raise InputError(
+            f"the initial parameters have digest {digest}, but initial_weights_digest="
+            f"{spec.initial_weights_digest}; pass the cluster's imported parameters to BlockBasis"
+        )
 
 
 def _lock_directory(directory: Path, resources: contextlib.ExitStack) -> None:

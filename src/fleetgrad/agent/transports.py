@@ -25,6 +25,8 @@ from fleetgrad.protocol.codec import DecodeError, split_datagrams
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
 
 _ADDRESS_LIFETIME_SECONDS = 3600.0
+_FIRST_RETRANSMISSION_SECONDS = 6.0
+_RETRANSMITTED_HEADER_SIZE = 240
 _MAX_RESPONSE_SIZE = MAX_PARTS_PER_REQUEST * (2 + MAX_DATAGRAM_SIZE)
 
 logger = logging.getLogger(__name__)
@@ -38,6 +40,9 @@ class Transport(Protocol):
 
     def receive_reply(self, timeout_seconds: float) -> bytes | None:
         """Return one datagram from any replica, or None if none is there by the timeout or earlier."""
+
+    def take_retransmitted_bytes(self) -> int:
+        """Return an estimate of the traffic since the last call that `overhead` does not cover."""
 
     def close(self) -> None: ...
 
@@ -80,6 +85,9 @@ class UdpTransport:
                     return datagram
         return None
 
+    def take_retransmitted_bytes(self) -> int:
+        return 0
+
     def close(self) -> None:
         for udp_socket in self._sockets.values():
             udp_socket.close()
@@ -102,9 +110,10 @@ class HttpTransport:
         self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
         self._replicas = replicas
         self._replies: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
 
     def send_request(self, transmission: Transmission) -> None:
-        threading.Thread(target=self._post_request, args=transmission, daemon=True).start()
+        threading.Thread(target=self._run_exchange, args=transmission, daemon=True).start()
 
     def receive_reply(self, timeout_seconds: float) -> bytes | None:
         try:
@@ -112,30 +121,37 @@ class HttpTransport:
         except queue.Empty:
             return None
 
+    def take_retransmitted_bytes(self) -> int:
+        return sum(self._retransmitted_sizes.get() for _ in range(self._retransmitted_sizes.qsize()))
+
     def close(self) -> None:
         """Exchanges in flight end by themselves."""
 
-    def _post_request(self, replica_index: int, datagram: bytes) -> None:
-        replica = self._replicas[replica_index]
-        connection = http.client.HTTPConnection(replica.host, replica.http_port, MAX_ROUND_TRIP_SECONDS)
-        # `connection.request` would add a header, and send the body in a segment of its own.
-        header = (
-            f"POST /v1/exchange HTTP/1.1\r\nHost: {_format_authority(replica)}\r\n"
-            f"Content-Length: {len(datagram)}\r\n\r\n"
-        )
+    def _run_exchange(self, replica_index: int, datagram: bytes) -> None:
+        replica, start_time, replies = self._replicas[replica_index], time.monotonic(), []
         try:
-            with contextlib.closing(connection):
-                connection.send(header.encode() + datagram)
-                with http.client.HTTPResponse(connection.sock) as response:
-                    response.begin()
-                    if response.status != http.HTTPStatus.OK:
-                        raise http.client.HTTPException(f"status={response.status}")
-                    for reply in split_datagrams(response.read(_MAX_RESPONSE_SIZE)):
-                        self._replies.put(reply)
+            replies = split_datagrams(_post_request(replica, datagram))
         except (OSError, http.client.HTTPException, DecodeError) as error:
             logger.info("no reply from %s: %r", replica, error)
+        # TCP hides its retransmissions. Its timer doubles, so count one each time that the duration doubles.
+        retransmission_count = int(
+            (time.monotonic() - start_time) / _FIRST_RETRANSMISSION_SECONDS
+        ).bit_length()
+        exchange_size = len(datagram) + sum(map(len, replies)) + _RETRANSMITTED_HEADER_SIZE
+        self._retransmitted_sizes.put(retransmission_count * exchange_size)
+        for reply in replies:
+            self._replies.put(reply)
 
 
-def _format_authority(replica: ReplicaAddress) -> str:
+def _post_request(replica: ReplicaAddress, datagram: bytes) -> bytes:
     host = f"[{replica.host}]" if ":" in replica.host else replica.host
-    return f"{host}:{replica.http_port}"
+    # HTTPConnection would add a header, and send the body in a segment of its own.
+    header = f"POST /v1/exchange HTTP/1.1\r\nHost: {host}:{replica.http_port}\r\n"
+    header += f"Content-Length: {len(datagram)}\r\n\r\n"
+    with socket.create_connection((replica.host, replica.http_port), MAX_ROUND_TRIP_SECONDS) as connection:
+        connection.sendall(header.encode() + datagram)
+        with http.client.HTTPResponse(connection) as response:
+            response.begin()
+            if response.status != http.HTTPStatus.OK:
+                raise http.client.HTTPException(f"status={response.status}")
+            return response.read(_MAX_RESPONSE_SIZE)
