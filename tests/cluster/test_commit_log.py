@@ -94,7 +94,7 @@ def test_confirmation_goes_through_raft_and_stores_nothing(cluster):
         return last_index
 
     last_index = cluster.call_log(name, confirm_repeatedly)
-    wait_until(lambda: wal.read_position().last_entry[1] >= last_index + 20)
+    wait_until(lambda: wal.read_position().commit_index >= last_index + 19)
 
 
 def test_log_is_trimmed_only_after_a_majority_of_archives_have_synced(cluster):
@@ -119,6 +119,21 @@ def test_log_is_trimmed_only_after_a_majority_of_archives_have_synced(cluster):
         cluster.call_log(leader, lambda log: log.read_entries(first_index, 1))
     with pytest.raises(TrimmedError):
         cluster.call_log(leader, lambda log: log.append(first_index, b"entry", TIMEOUT_SECONDS))
+
+
+@pytest.mark.fault
+def test_etcd_shrinks_and_clears_its_quota_alarm_after_a_backlog(cluster):
+    for name in cluster.names[1:]:
+        cluster.signal_process(name, "archiver", signal.SIGSTOP)
+    cluster.commit_entries(120, size=500_000)
+    cluster.wait_for_report("replica-0", lambda report: report.etcd_database_bytes > 60e6)
+    alarm = {"action": "ACTIVATE", "memberID": str(cluster.get_member_id("replica-0")), "alarm": "NOSPACE"}
+    cluster.call_log("replica-0", lambda log: log.etcd.call("maintenance/alarm", alarm, dict))
+    for name in cluster.names[1:]:
+        cluster.signal_process(name, "archiver", signal.SIGCONT)
+    for name in cluster.names:
+        cluster.wait_for_report(name, lambda report: 0 < report.etcd_database_bytes < 40e6)
+    cluster.assert_recovered()
 
 
 @pytest.mark.parametrize("process_name", ["etcd", "archiver"])

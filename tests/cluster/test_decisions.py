@@ -47,6 +47,12 @@ def test_disk_behind_any_record_rejoins_only_through_a_quorum(record):
         assert decide_action(own, replace(peer, etcd_role=EtcdRole.FOLLOWER)) is Action.REJOIN
 
 
+def test_replaced_machine_does_not_evict_its_replacement():
+    own, leader = create_report("a", defect="old"), create_report("b", role=EtcdRole.LEADER)
+    assert decide_action(own, replace(leader, peer_disk_ids={"a": "a"})) is Action.REJOIN
+    assert decide_action(own, replace(leader, peer_disk_ids={"a": "replacement"})) is Action.WAIT
+
+
 def test_archive_behind_the_trim_index_prevents_voting():
     own = create_report("a", archive=ArchiveStatus(49, b"", 0))
     assert decide_action(own, create_report("b", role=EtcdRole.LEADER)) is Action.WAIT
@@ -137,3 +143,7 @@ def test_marker_survives_a_restart_and_a_rename_but_not_a_copy(tmp_path, subdire
     loaded = MarkerStore(config).load_marker()
     assert (loaded.defect, loaded.progress) == ("the etcd directory was copied or replaced", marker.progress)
     assert loaded.disk_id != marker.disk_id
+
+    marker_path = config.data_path / "marker.json"
+    marker_path.write_text(marker_path.read_text().replace('"commit_index":7', '"commit_index":9'))
+    assert MarkerStore(config).load_marker().progress == {}

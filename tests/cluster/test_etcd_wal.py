@@ -2,59 +2,72 @@
 
 import struct
 
-from fleetgrad.storage.etcd_wal import LogPosition, WalReader
+from fleetgrad.storage.etcd_wal import LogPosition, WalReader, _update_checksum
 
 
 def encode_varint(value):
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
 
 
-def encode_frame(record_type, *integers, payload=b""):
-    message = b"".join(bytes([number << 3]) + encode_varint(v) for number, v in enumerate(integers, 1))
-    if payload:
-        message += b"\x22" + encode_varint(len(payload)) + payload
-    record = (
-        bytes([8, record_type, 16]) + encode_varint(2**31) + b"\x1a" + encode_varint(len(message)) + message
-    )
-    padding_bytes = -len(record) % 8
-    header = len(record) | ((0x80 | padding_bytes) << 56 if padding_bytes else 0)
-    return struct.pack("<Q", header) + record + bytes(padding_bytes)
+def create_record(record_type, *integers, payload=b""):
+    data = b"".join(bytes([number << 3]) + encode_varint(v) for number, v in enumerate(integers, 1))
+    return record_type, data + (b"\x22" + encode_varint(len(payload)) + payload if payload else b"")
 
 
-def encode_entry(term, index, payload=b"entry"):
-    return encode_frame(2, 0, term, index, payload=payload)
+def create_entry(term, index, payload=b"entry"):
+    return create_record(2, 0, term, index, payload=payload)
 
 
-def encode_state(term, commit_index):
-    return encode_frame(3, term, 2**63, commit_index)
+def create_state(term, commit_index):
+    return create_record(3, term, 2**63, commit_index)
 
 
-def write_segment(directory, number, *frames):
+def encode_segment(*records):
+    frames, checksum = b"", 0
+    for record_type, data in (create_record(4), *records):
+        checksum = _update_checksum(checksum, data)
+        record = bytes([8, record_type, 16]) + encode_varint(checksum)
+        record += b"\x1a" + encode_varint(len(data)) + data if data else b""
+        padding_bytes = -len(record) % 8
+        header = len(record) | ((0x80 | padding_bytes) << 56 if padding_bytes else 0)
+        frames += struct.pack("<Q", header) + record + bytes(padding_bytes)
+    return frames
+
+
+def write_segment(directory, number, content):
     path = directory / "member" / "wal" / f"{number:016x}-{0:016x}.wal"
     path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(b"".join(frames) + bytes(4096))
+    path.write_bytes(content + bytes(4096))
+
+
+def test_checksum_is_crc32c():
+    assert _update_checksum(_update_checksum(0, b"1234"), b"56789") == 0xE3069283
 
 
 def test_position_follows_overwrites_new_segments_and_snapshots(tmp_path):
     reader = WalReader(tmp_path)
     assert reader.read_position() is None
-    frames = [encode_entry(2, 300, bytes(100_000)), encode_entry(2, 301), encode_state(2, 299)]
-    write_segment(tmp_path, 0, *frames)
+    records = [create_entry(2, 300, bytes(100_000)), create_entry(2, 301), create_state(2, 299)]
+    write_segment(tmp_path, 0, encode_segment(*records))
     assert reader.read_position() == LogPosition(2, 299, (2, 301))
 
-    write_segment(tmp_path, 0, *frames, encode_entry(3, 300), encode_frame(5, 200, 2))
-    write_segment(tmp_path, 1, encode_state(3, 300))
+    write_segment(tmp_path, 0, encode_segment(*records, create_entry(3, 300), create_record(5, 200, 2)))
+    write_segment(tmp_path, 1, encode_segment(create_state(3, 300)))
     assert reader.read_position() == WalReader(tmp_path).read_position() == LogPosition(3, 300, (3, 300))
 
-    write_segment(tmp_path, 1, encode_state(3, 300), encode_frame(5, 9000, 4), encode_state(4, 9000))
+    records = [create_state(3, 300), create_record(5, 9000, 4), create_state(4, 9000)]
+    write_segment(tmp_path, 1, encode_segment(*records))
     assert reader.read_position() == LogPosition(4, 9000, (4, 9000))
 
 
-def test_torn_state_never_raises_the_position_and_is_read_again(tmp_path):
-    frames, last_frame = [encode_entry(2, 70_000), encode_state(2, 20_000)], encode_state(2, 70_000)
-    for length in range(8, len(last_frame)):
-        reader = WalReader(tmp_path)
-        write_segment(tmp_path, 0, *frames, last_frame[:length])
-        assert reader.read_position().commit_index in (20_000, 70_000)
-        write_segment(tmp_path, 0, *frames, last_frame)
-        assert reader.read_position() == LogPosition(2, 70_000, (2, 70_000))
+def test_torn_or_corrupt_state_never_raises_the_position(tmp_path):
+    records = [create_entry(2, 70_000), create_state(2, 20_000)]
+    content = encode_segment(*records, create_state(2, 70_000))
+    for offset in range(len(encode_segment(*records)) + 8, len(content)):
+        for damaged in (content[:offset], content[:offset] + b"\x7f" + content[offset + 1 :]):
+            reader = WalReader(tmp_path)
+            write_segment(tmp_path, 0, damaged)
+            position = reader.read_position()
+            assert (position.term, position.commit_index) in ((2, 20_000), (2, 70_000))
+            write_segment(tmp_path, 0, content)
+            assert reader.read_position().commit_index == 70_000

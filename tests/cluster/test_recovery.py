@@ -20,7 +20,7 @@ from fleetgrad.server.cluster.reports import EtcdRole
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 from fleetgrad.storage.etcd_binary import find_etcd_binary
-from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, overwrite_bytes, wait_until
+from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, overwrite_bytes, read_archive, wait_until
 
 pytestmark = pytest.mark.cluster
 
@@ -354,3 +354,24 @@ def test_full_disk_stops_one_replica_until_space_returns(tmp_path):
         cluster.wait_until_ready()
         cluster.kill_replicas(A)
         cluster.commit_entries(1, [B])
+
+
+@pytest.mark.fault
+def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archive(cluster):
+    cluster.kill_replicas(B, C)
+    for name in (B, C):
+        cluster.copy_disk(name)
+    cluster.start_replicas(B, C)
+    cluster.assert_recovered()
+    cluster.kill_replicas(A, B, C)
+    for name in (B, C):
+        cluster.restore_disk(name)
+        cluster.conceal_restore(name)
+    cluster.start_replicas(B, C)
+    cluster.wait_until_ready()
+    shutil.rmtree(cluster.configs[A].etcd_path)
+    cluster.start_replica(A)
+    wait_until(
+        lambda: "restore the cluster from this archive" in get_log_path(cluster.config_paths[A]).read_text()
+    )
+    assert read_archive(cluster.configs[A]) == cluster.committed

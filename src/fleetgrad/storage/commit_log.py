@@ -37,6 +37,7 @@ KEY_PREFIX = b"/fleetgrad/v1/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"
 _ABSENT_KEY = KEY_PREFIX + b"absent"
+_READ_TIMEOUT_SECONDS = 15.0  # A batch of the largest entries takes seconds.
 _END_INDEX = 10**19
 _CHECKSUM = struct.Struct("<I")
 
@@ -158,6 +159,7 @@ class CommitLog:
         response = await self.etcd.read_local(
             build_get(_HEAD_KEY),
             build_get(_encode_entry_key(first_index), _encode_entry_key(first_index + max_count)),
+            timeout_seconds=_READ_TIMEOUT_SECONDS,
         )
         pairs = response.get_pairs(1)
         if first_index <= _decode_head(response.get_value(0)) and (
@@ -177,7 +179,8 @@ class CommitLog:
         )
         head_index = _decode_head(response.get_value(0))
         pairs = response.get_pairs(1)
-        return LogBounds(int(pairs[0].key.rpartition(b"/")[2]) - 1 if pairs else head_index, head_index)
+        first_index = int(pairs[0].key.rpartition(b"/")[2]) if pairs else head_index + 1
+        return LogBounds(min(first_index - 1, head_index), head_index)
 
     def watch_head(self) -> AsyncIterator[None]:
         """Yield once, and then whenever the local member has applied an append."""

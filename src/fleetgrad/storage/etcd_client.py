@@ -72,11 +72,21 @@ class _MembersResponse(msgspec.Struct):
     members: list[Member]
 
 
+class _Alarm(msgspec.Struct, rename={"member_id": "memberID"}):
+    member_id: int = 0
+    alarm: str = ""
+
+
+class _AlarmsResponse(msgspec.Struct):
+    alarms: list[_Alarm] = []
+
+
 class MemberStatus(msgspec.Struct, rename="camel"):
     header: ResponseHeader
     leader: int = 0
     db_size: int = 0
     db_size_in_use: int = 0
+    errors: list[str] = []
     is_learner: bool = False
 
 
@@ -110,9 +120,11 @@ class EtcdClient:
         self._session = session
         self.url = url
 
-    async def read_local(self, *operations: Operation) -> TransactionResponse:
+    async def read_local(
+        self, *operations: Operation, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> TransactionResponse:
         """Run read operations atomically on this member's local state, without a quorum."""
-        return await self.call("kv/txn", {"success": operations}, TransactionResponse)
+        return await self.call("kv/txn", {"success": operations}, TransactionResponse, timeout_seconds)
 
     async def run_transaction(
         self,
@@ -193,6 +205,15 @@ class EtcdClient:
 
     async def defragment_database(self) -> None:
         await self.call("maintenance/defragment", {}, dict, timeout_seconds=60)
+
+    async def clear_space_alarm(self, member_id: int) -> None:
+        request = {"action": "DEACTIVATE", "memberID": str(member_id), "alarm": "NOSPACE"}
+        await self.call("maintenance/alarm", request, dict)
+
+    async def list_space_alarms(self) -> list[int]:
+        """Return the members that exceeded their quota. Any alarm makes all members refuse writes."""
+        response = await self.call("maintenance/alarm", {"action": "GET"}, _AlarmsResponse)
+        return [alarm.member_id for alarm in response.alarms if alarm.alarm == "NOSPACE"]
 
     async def call(
         self,

@@ -2,7 +2,7 @@
 
 A segment is a sequence of frames followed by preallocated zeros. A frame is a little-endian 64-bit header
 and a protobuf `walpb.Record`. The header's low 56 bits are the record's length; if its top bit is set, the
-low three bits of its top byte are the padding length. etcd verifies the checksums when it starts.
+low three bits of its top byte are the padding length. Each record holds the running CRC-32C of all data.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ SEGMENT_BYTES = 64_000_000
 _FRAME_HEADER = struct.Struct("<QBB")  # the header, then the tag and the value of `Record.type`
 _HEADER_BYTES = 8
 _CHUNK_BYTES = 1 << 16
-_RECORD_PREFIX_BYTES = 64
+_RECORD_PREFIX_BYTES = 1024
 _ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE = 2, 3, 5
 
 
@@ -48,8 +48,26 @@ def _decode_leading_integers(data: bytes) -> tuple[dict[int, int], bytes]:
             value, offset = _decode_varint(data, offset + 1)
             if tag & 7:
                 return fields, data[offset : offset + value]
-            fields[tag >> 3] = value
+            fields.setdefault(tag >> 3, value)  # A record without data is followed by the next frame.
     return fields, b""
+
+
+def _update_checksum(checksum: int, data: bytes) -> int:
+    """Continue a CRC-32C, which the standard library lacks."""
+    checksum ^= 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF
+
+
+def _read_record(descriptor: int, frame_offset: int) -> tuple[int, bytes]:
+    """Return the checksum of a `walpb.Record` and the beginning of its data."""
+    fields, data = _decode_leading_integers(
+        os.pread(descriptor, _RECORD_PREFIX_BYTES, frame_offset + _HEADER_BYTES)
+    )
+    return fields.get(2, 0), data
 
 
 class WalReader:
@@ -58,7 +76,7 @@ class WalReader:
     def __init__(self, etcd_directory: Path) -> None:
         self._directory = etcd_directory / "member" / "wal"
         self._segment_name = ""
-        self._offset = 0
+        self._last_frame = (0, 0)
         self._term = self._commit_index = 0
         self._last_entry = self._last_snapshot = (0, 0)
 
@@ -70,25 +88,31 @@ class WalReader:
         # A new segment repeats the state, but not the last entry.
         for segment in segments[-2:]:
             if segment.name > self._segment_name:
-                self._segment_name, self._offset = segment.name, 0
+                self._segment_name, self._last_frame = segment.name, (0, 0)
             if segment.name == self._segment_name:
                 self._read_segment(segment)
         return LogPosition(self._term, self._commit_index, max(self._last_entry, self._last_snapshot))
 
     def _read_segment(self, path: Path) -> None:
         with path.open("rb", buffering=0) as segment:
-            for record_type, offsets in self._find_last_records(segment.fileno()).items():
-                for offset in offsets:
-                    record = os.pread(segment.fileno(), _RECORD_PREFIX_BYTES, offset + _HEADER_BYTES)
-                    fields, _ = _decode_leading_integers(_decode_leading_integers(record)[1])
-                    self._apply_record(record_type, fields)
+            for record_type, frames in self._find_last_frames(segment.fileno()).items():
+                for previous_offset, offset in frames:
+                    previous_checksum, _ = _read_record(segment.fileno(), previous_offset)
+                    checksum, data = _read_record(segment.fileno(), offset)
+                    # A corrupt state would become a record that this replica can never reach again.
+                    # Entries are too long to verify in Python, and are not recorded.
+                    if record_type == _ENTRY_TYPE or _update_checksum(previous_checksum, data) == checksum:
+                        self._apply_record(record_type, _decode_leading_integers(data)[0])
             os.fdatasync(segment.fileno())
 
-    def _find_last_records(self, descriptor: int) -> dict[int, deque[int]]:
-        """Return the offsets of the last two records of each type, since the last one may be torn."""
-        offsets = {kind: deque[int](maxlen=2) for kind in (_ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE)}
+    def _find_last_frames(self, descriptor: int) -> dict[int, deque[tuple[int, int]]]:
+        """Return the last two frames of each type, as the last may be torn, with their predecessors."""
+        frames = {
+            kind: deque[tuple[int, int]](maxlen=2) for kind in (_ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE)
+        }
         file_bytes = os.fstat(descriptor).st_size
-        offset, chunk_offset, chunk = self._offset, 0, b""
+        previous_offset, offset = self._last_frame
+        chunk_offset, chunk = 0, b""
         while offset + _FRAME_HEADER.size <= file_bytes:
             if offset + _FRAME_HEADER.size > chunk_offset + len(chunk):
                 chunk_offset = offset
@@ -96,11 +120,15 @@ class WalReader:
             header, _, record_type = _FRAME_HEADER.unpack_from(chunk, offset - chunk_offset)
             if header == 0:
                 break
-            if record_type in offsets:
-                offsets[record_type].append(offset)
-            self._offset = offset  # The next call reads the last frame again: it may be incomplete now.
+            self._last_frame = (
+                previous_offset,
+                offset,
+            )  # The next call reads it again: it may be incomplete.
+            if record_type in frames:
+                frames[record_type].append(self._last_frame)
+            previous_offset = offset
             offset += _HEADER_BYTES + (header & (1 << 56) - 1) + (header >> 56 & 7 if header >> 63 else 0)
-        return offsets
+        return frames
 
     def _apply_record(self, record_type: int, fields: dict[int, int]) -> None:
         if record_type == _ENTRY_TYPE and 3 in fields:  # raftpb.Entry: type, term, index

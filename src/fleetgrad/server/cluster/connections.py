@@ -36,13 +36,13 @@ async def open_commit_log(config: ReplicaConfig) -> AsyncIterator[CommitLog]:
 async def fetch_document(
     session: aiohttp.ClientSession, url: str, schema: type[Document], timeout_seconds: float
 ) -> Document | None:
-    """Return the MessagePack document at `url`, or None if the process does not answer in time."""
+    """Return the MessagePack document at `url`, or None if the process gives no valid answer in time."""
     try:
         async with session.get(
             url, timeout=aiohttp.ClientTimeout(total=timeout_seconds), raise_for_status=True
         ) as response:
             return msgspec.msgpack.decode(await response.read(), type=schema)
-    except (aiohttp.ClientError, OSError):
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError):
         return None
 
 

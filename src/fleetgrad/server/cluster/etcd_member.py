@@ -97,6 +97,7 @@ class EtcdMember:
             self.report,
             position=await asyncio.to_thread(self._wal.read_position),
             archive=archive,
+            peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )

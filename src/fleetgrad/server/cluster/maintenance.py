@@ -12,6 +12,7 @@ from fleetgrad.storage.etcd_client import EtcdError
 
 _INTERVAL_SECONDS = 2.0
 _MIN_RECLAIMABLE_BYTES = 32 << 20
+_ALARM_CLEARING_BYTES = 1 << 30  # half of etcd's default quota
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +35,20 @@ async def _trim_log(config: ReplicaConfig, archiver: Archiver) -> None:
         await archiver.log.trim_entries(trim_index)
 
 
+async def _report_lost_entries(archiver: Archiver) -> None:
+    """An archive holds only committed entries, so a log that ends before it has lost some."""
+    archived_index = archiver.status.head_index
+    if archived_index <= (await archiver.log.read_bounds()).head_index:
+        return
+    if archived_index > (head_index := await archiver.log.confirm_head()):
+        logger.critical(
+            "the log ends at head_index=%d, but this archive has head_index=%d; "
+            "restore the cluster from this archive (docs/recovery.md)",
+            head_index,
+            archived_index,
+        )
+
+
 async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
     """The etcd leader's replica trims and compacts for all. Each replica defragments its own file."""
     etcd = archiver.log.etcd
@@ -51,5 +66,9 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
                 if revision > compacted_revision:
                     await etcd.compact_history(revision)
                     compacted_revision = revision
+                if status.errors and status.db_size < _ALARM_CLEARING_BYTES:
+                    for member_id in await etcd.list_space_alarms():
+                        await etcd.clear_space_alarm(member_id)
+            await _report_lost_entries(archiver)
         except EtcdError as error:
             logger.debug("etcd maintenance is postponed: %s", error)

@@ -5,6 +5,7 @@ turn, and records its ctime. So a directory that was restored from a copy no lon
 """
 
 import secrets
+import zlib
 from typing import Literal
 
 import msgspec
@@ -41,6 +42,12 @@ class _MarkerFile(msgspec.Struct):
     marker: Marker
     sentinel_name: str
     sentinel_ctime_ns: int
+    marker_checksum: int
+    """Peers copy `progress` and keep the maximum, so a corrupt value must not be loaded."""
+
+
+def _compute_checksum(marker: Marker) -> int:
+    return zlib.crc32(msgspec.json.encode(marker))
 
 
 class MarkerStore:
@@ -66,11 +73,14 @@ class MarkerStore:
         sentinel_path.touch()
         sync_path(sentinel_path)
         sync_path(self._etcd_path)
-        saved = _MarkerFile(1, marker, sentinel_path.name, sentinel_path.stat().st_ctime_ns)
+        saved = _MarkerFile(
+            1, marker, sentinel_path.name, sentinel_path.stat().st_ctime_ns, _compute_checksum(marker)
+        )
         write_file_durably(self._path, msgspec.json.encode(saved))
 
     def _read_file(self) -> _MarkerFile | None:
         try:
-            return msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
+            saved = msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             return None
+        return saved if saved.marker_checksum == _compute_checksum(saved.marker) else None

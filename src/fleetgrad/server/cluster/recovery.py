@@ -79,6 +79,9 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_cou
     progress = merge_progress(reports)
     if own.name not in progress and any(own.marker.disk_id in r.marker.founding_disk_ids for r in reports):
         return Decision(Action.CREATE, "this disk is a founding member")
+    if any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers):
+        # A replaced machine that returns must not evict its replacement.
+        return Decision(Action.WAIT, f"{defect}; the peers reach another machine as {own.name}")
     if any(peer.has_quorum for peer in peers):
         return Decision(Action.REJOIN, defect)
     if len(reports) < replica_count:

@@ -2,7 +2,7 @@
 
 import asyncio
 import enum
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import aiohttp
 import msgspec
@@ -50,6 +50,8 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     etcd_database_bytes: int = 0
     state: ReplicaState = ReplicaState.WAITING
     detail: str = ""
+    peer_disk_ids: dict[str, str] = {}
+    """The `disk_id` that answered this supervisor at each peer's configured address."""
     processes: dict[str, ProcessReport] = {}
 
     @property
@@ -58,11 +60,11 @@ class ReplicaReport(msgspec.Struct, frozen=True):
 
 
 async def fetch_replica_reports(
-    session: aiohttp.ClientSession, replicas: Iterable[ReplicaAddress], timeout_seconds: float = 1.0
+    session: aiohttp.ClientSession, replicas: Sequence[ReplicaAddress], timeout_seconds: float = 1.0
 ) -> list[ReplicaReport]:
     """Return the reports of the supervisors that answer in time. `session` needs a replica's certificate."""
     urls = [replica.format_url(replica.supervisor_port) + REPORT_PATH for replica in replicas]
     reports = await asyncio.gather(
         *(fetch_document(session, url, ReplicaReport, timeout_seconds) for url in urls)
     )
-    return [report for report in reports if report is not None]
+    return [r for r, replica in zip(reports, replicas, strict=True) if r and r.name == replica.name]

@@ -1,0 +1,11 @@
+import pytest
+
+from fleetgrad.bench.soak import run_soak_benchmark
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_soak_benchmark_verifies_every_archive():
+    result = run_soak_benchmark(version_count=200, paused_round_count=20)
+    assert [sample["version"] for sample in result["samples"]][4:7] == [100, 100, 120]
+    assert result["archive_bytes_per_version"] > 1000
