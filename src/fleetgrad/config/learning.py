@@ -7,6 +7,8 @@ from msgspec import Meta
 from fleetgrad.config.files import Section
 
 PositiveInt = Annotated[int, Meta(ge=1)]
+Divergence = Annotated[float, Meta(gt=0, le=1000)]
+"""A mean KL divergence per step of an episode."""
 
 
 class PolicyConfig(Section, frozen=True):
@@ -26,11 +28,32 @@ class PolicyConfig(Section, frozen=True):
 
 
 class LearningConfig(Section, frozen=True):
+    """docs/algorithm.md explains each setting."""
+
     algorithm: str = "default"
     episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 32
+    """The return that undetectable attackers can cost falls in proportion to this count."""
     discount: Annotated[float, Meta(gt=0, le=1)] = 1.0
-    step_size: Annotated[float, Meta(gt=0, le=100)] = 2.0
-    max_step_divergence: Annotated[float, Meta(gt=0, le=10)] = 0.02
-    """The largest mean KL divergence of a version from its parent."""
-    damping: Annotated[float, Meta(ge=1e-4, le=100)] = 0.1
-    """Added to the Fisher matrix, as a share of its mean eigenvalue."""
+    step_size: Annotated[float, Meta(gt=0, le=100)] = 8.0
+    """Of the first step, in the Fisher metric, per unit of mean normalized advantage."""
+    step_decay_versions: Annotated[float, Meta(gt=0)] = 25.0
+    """Step n has the size step_size / (1 + n / step_decay_versions)."""
+    min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.05
+    """The decay stops at this fraction of step_size, so that the policy can follow a changing fleet."""
+    damping: Annotated[float, Meta(ge=1e-3, le=100)] = 0.03
+    """Added to the Fisher matrix, as a fraction of its mean eigenvalue."""
+    max_increment_divergence: Divergence = 0.15
+    """Bounds the plain step, and each corrective step, in the Fisher metric."""
+    max_step_divergence: Divergence = 1.0
+    """Bounds a version's measured divergence from its parent."""
+    max_drift_divergence: Divergence = 1.0
+    """Bounds a version's measured divergence from the round's median base version."""
+    false_rejection_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.02
+    """Bounds the chance that the concentration filter refuses an honest gradient."""
+
+    # The remaining settings exist for ablations. Each default is the best one measured.
+    corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
+    staleness: Literal["control_variate", "discard", "none"] = "control_variate"
+    collusion_filter: bool = True
+    pessimistic_aggregate: bool = True
+    metric_repair: bool = True

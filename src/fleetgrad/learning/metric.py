@@ -1,44 +1,54 @@
 """The Fisher metric of the active block, in which distance means change in behaviour."""
 
 import numpy as np
-from scipy.linalg import cholesky, solve_triangular
+from scipy.linalg import cholesky
+from scipy.linalg.blas import strmm
+from scipy.linalg.lapack import strtri
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.policy.heads import create_head
-from fleetgrad.policy.network import backpropagate, compute_activations, split_layers
 
-
-def compute_fisher_factors(
-    basis: BlockBasis,
-    parameters: FloatArray,
-    observations: FloatArray,
-    block_index: int,
-    rng: np.random.Generator,
-) -> FloatArray:
-    """Return one row per observation. The mean outer product of the rows estimates the Fisher matrix."""
-    layers = split_layers(basis.spec, parameters)
-    activations = compute_activations(layers, observations)
-    output_factors = create_head(basis.spec).draw_fisher_factors(activations[-1], rng)
-    return basis.project_samples(activations, backpropagate(layers, activations, output_factors), block_index)
+_MIN_RIDGE = 1e-12
 
 
 class Metric:
-    """A damped Fisher matrix F = L L^T. Whitened gradients are L^-1 g; whitened steps are L^T step."""
+    """A damped Fisher matrix F + ridge I = L L^T. A gradient g whitens to L^-1 g, and a step s to L^T s."""
 
     def __init__(self, fisher: FloatArray, damping: float) -> None:
         self.fisher = fisher
-        ridge = damping * max(float(fisher.diagonal().mean()), 1e-12)
-        self._factor = cholesky(fisher + ridge * np.eye(len(fisher), dtype=np.float32), lower=True)
+        ridge = max(damping * float(fisher.diagonal().mean()), _MIN_RIDGE)
+        damped = np.array(fisher.T, np.float32, order="F")
+        damped[np.diag_indices_from(damped)] += ridge
+        factor = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
+        self._inverse_factor: FloatArray = strtri(factor, lower=True, overwrite_c=True)[0]
+        trace = len(fisher) - ridge * float(np.square(self._inverse_factor).sum(dtype=np.float64))
+        self.expected_norm = max(trace, 0) ** 0.5
+        """The root mean square norm of whitened gradients whose second moment is F."""
 
     def whiten_gradients(self, gradients: FloatArray) -> FloatArray:
-        rows: FloatArray = solve_triangular(self._factor, gradients.T, lower=True, check_finite=False).T
+        """Whiten a vector, or each row of a matrix."""
+        if gradients.ndim == 1:
+            return self._inverse_factor @ gradients.astype(np.float32)
+        rows: FloatArray = strmm(1.0, self._inverse_factor, gradients.T, lower=True).T
         return rows
 
-    def unwhiten_gradients(self, rows: FloatArray) -> FloatArray:
-        gradients: FloatArray = rows @ self._factor.T
-        return gradients
-
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
-        values: FloatArray = solve_triangular(self._factor, step, lower=True, trans="T", check_finite=False)
-        return values
+        """Return the real coefficients of a whitened step."""
+        return step.astype(np.float32) @ self._inverse_factor
+
+    def whiten_step(self, values: FloatArray) -> FloatArray:
+        """Return the whitened gradient of the divergence at real coefficients `values`."""
+        return self.whiten_gradients(self.fisher @ values.astype(np.float32))
+
+
+def update_fleet_covariance(previous: FloatArray | None, gradients: FloatArray) -> FloatArray:
+    """Blend the covariance of clipped `gradients` into `previous`, over about eight rows per coefficient.
+
+    Normalized advantages make this covariance an estimate of the Fisher matrix on the fleet's own states.
+    """
+    row_count, block_size = gradients.shape
+    centered = gradients[:: 1 + row_count // (8 * block_size)] - gradients.mean(axis=0)
+    covariance = centered.T @ centered / np.float32(len(centered))
+    if previous is None:
+        return covariance
+    weight = min(max(row_count / (8 * block_size), 0.05), 1)
+    return (1 - weight) * previous + weight * covariance

@@ -1,0 +1,48 @@
+"""Variance-reduced corrective steps from the reference policy (SVRG, as in FedPG-BR)."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.learning.metric import Metric
+
+
+def shrink_difference(estimates: FloatArray, shift: FloatArray) -> FloatArray:
+    """Combine two independent estimates of the change of the gradient over a step along `shift`.
+
+    The slope along `shift` is one number and so precise; it may only oppose the step. The remainder is mostly
+    noise for a small step, and is scaled by the fraction of its squared norm on which the estimates agree.
+    """
+    slopes = estimates @ shift / max(float(shift @ shift), 1e-30)
+    remainders = estimates - slopes[:, None] * shift
+    remainder: FloatArray = remainders.mean(axis=0)
+    agreement = float(remainders[0] @ remainders[1]) / max(float(remainder @ remainder), 1e-30)
+    return min(float(slopes.mean()), 0) * shift + max(agreement, 0) * remainder
+
+
+def take_corrective_steps(
+    aggregate: FloatArray,
+    metric: Metric,
+    compute_differences: Callable[[FloatArray], FloatArray],
+    *,
+    rate: float,
+    max_increment_divergence: float,
+    step_count: int,
+) -> FloatArray:
+    """Return the real coefficients after one step along the whitened `aggregate` and `step_count` more.
+
+    Each later step follows aggregate + simulator gradient(here) - simulator gradient(reference). The
+    simulator enters only as that difference: a zero aggregate gives a zero step, whatever its own optimum.
+    """
+    max_norm = (2 * max_increment_divergence) ** 0.5
+
+    def compute_increment(direction: FloatArray) -> FloatArray:
+        norm = float(np.linalg.norm(direction))
+        return metric.unwhiten_step(direction * (rate if rate * norm <= max_norm else max_norm / norm))
+
+    values = compute_increment(aggregate)
+    for _ in range(step_count):
+        estimates = metric.whiten_gradients(compute_differences(values))
+        values += compute_increment(aggregate + shrink_difference(estimates, metric.whiten_step(values)))
+    return values

@@ -1,0 +1,41 @@
+"""A matrix of gradients whose rows are clipped or dropped without copying it."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+
+
+@dataclass(frozen=True)
+class ScaledRows:
+    """The matrix whose row i is scales[i] * source[indexes[i]]. Each product is one pass over `source`."""
+
+    source: FloatArray
+    indexes: IntArray
+    scales: FloatArray
+
+    @classmethod
+    def from_scales(cls, source: FloatArray, scales: FloatArray) -> "ScaledRows":
+        """Keep the rows of `source` whose scale is positive."""
+        indexes = np.flatnonzero(scales > 0)
+        return cls(source, indexes, scales[indexes].astype(np.float32))
+
+    def __len__(self) -> int:
+        return len(self.indexes)
+
+    @cached_property
+    def mean(self) -> FloatArray:
+        return self.combine_rows(np.full(len(self), 1 / len(self)))
+
+    def project_rows(self, directions: FloatArray) -> FloatArray:
+        """Return directions @ rows^T, for one direction or a matrix with one direction per row."""
+        products = (self.source @ directions.astype(np.float32, copy=False).T).T
+        return products[..., self.indexes] * self.scales
+
+    def combine_rows(self, weights: FloatArray) -> FloatArray:
+        """Return weights @ rows, for one vector of weights or a matrix with one such vector per row."""
+        source_weights = np.zeros((*weights.shape[:-1], len(self.source)), np.float32)
+        source_weights[..., self.indexes] = weights * self.scales
+        return source_weights @ self.source
