@@ -102,7 +102,7 @@ def test_only_trajectory_weights_recover_the_reference_gradient(is_weighted_per_
 
 
 def compute_change(executor, rows, *options):
-    """Return the step result of plain ascent from version 0, its change divided by the rate, and the basis."""
+    """Run one iteration of plain ascent from version 0. `change` is divided by the learning rate."""
     settings = ["optimizer=ascent", "learning_rate=1e-4", "fan_in_exponent=0", "sigma=10", *options]
     scenario = load_scenario(None, ["policy.hidden_sizes=[4]", *(f"fedpg_br.{text}" for text in settings)])
     task = create_task(scenario.environment)

@@ -19,9 +19,13 @@ class FedPgBrConfig(Section, frozen=True):
     iteration_rounds: Annotated[int, Meta(ge=1)] = 1
     """Rounds for which the server waits for gradients before it steps."""
     max_iteration_lag: Annotated[int, Meta(ge=0, le=1000)] = 0
-    """A gradient that is at most this many iterations late is used, uncorrected. 0 is synchronous."""
+    """A gradient that is at most this many iterations late is used, uncorrected. 0 is synchronous.
 
-    sigma: Annotated[float, Meta(gt=0)] = 100.0
+    Late gradients lower the adversaries' share of an iteration but slow learning, so raise it only if few
+    round trips fit an iteration (journal/fedpg-br-baseline.md).
+    """
+
+    sigma: Annotated[float, Meta(gt=0)] = 125.0
     """The assumed bound on the distance of a gradient estimate from the true gradient."""
     failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.6
     """The paper's delta."""
@@ -30,17 +34,21 @@ class FedPgBrConfig(Section, frozen=True):
 
     optimizer: Literal["adam", "ascent"] = "adam"
     """The reference code's Adam, or the paper's plain ascent."""
-    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 1e-3
-    fan_in_exponent: Annotated[float, Meta(ge=0, le=2)] = 0.0
-    """Each layer's learning rate is divided by its input count to this power."""
-    decay_hours: Annotated[float, Meta(gt=0)] = float("inf")
-    """The learning rate is divided by 1 + fleet hours / decay_hours."""
-    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 6.0
+    fan_in_exponent: Annotated[float, Meta(ge=0, le=4)] = 2.0
+    """Each layer's learning rate is divided by its input count to this power. The paper has 0."""
+    decay_hours: Annotated[float, Meta(gt=0)] = 0.5
+    """The learning rate is divided by 1 + fleet hours / decay_hours. The paper has inf."""
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     """Adam's beta 1."""
     second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.999
     """Adam's beta 2."""
-    mean_step_count: Annotated[float, Meta(ge=1, le=10_000)] = 5.0
-    """The mean of the geometric number of inner steps: 1 + B / b in the reference code."""
+    mean_step_count: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
+    """The mean of the geometric number of inner steps: 1 + B / b in the reference code.
+
+    At 1 there is no corrective step. Larger values were slower on the building task, and are faster on
+    CartPole, where the simulator is exact and the fleet small (journal/fedpg-br-baseline.md).
+    """
     server_episode_count: Annotated[int, Meta(ge=2, le=100_000)] = 128
     """The paper's b: episodes on the server's simulator per inner step."""
     importance_weights: Literal["action", "trajectory"] = "action"
