@@ -58,8 +58,9 @@ def create_context(*overrides):
         task=task,
         fleet_seconds=4 * 3600 + 480,
         step=StepContext(PARENT_VERSION, 0, ConstantHistory(basis.spec), b""),
-        honest=GradientBatch(rows[:HONEST_COUNT], versions, members[:HONEST_COUNT], ADVERSARY_COUNT),
+        honest=GradientBatch(rows[:HONEST_COUNT], versions, members[:HONEST_COUNT] + 1, ADVERSARY_COUNT),
         own_gradients=rows[HONEST_COUNT:],
+        own_agent_indexes=members[HONEST_COUNT:] + 1,
         get_learner=lambda: learner,
         rng=rng,
     )

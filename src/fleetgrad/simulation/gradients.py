@@ -117,9 +117,9 @@ class Trainer:
             if not group:
                 continue
             own_gradients = np.stack([job.gradients[step.block_index] for job in group])
+            indexes = np.array([job.member_index + 1 for job in group])  # agent indexes start at 1
             known = honest
             if len(honest.gradients) < 2:  # the colluders' own buildings are the best estimate there is
-                indexes = np.array([job.member_index for job in group])
                 known = GradientBatch(own_gradients, np.full(len(group), step.parent_version), indexes, 0)
             crafted = attack.craft_rows(
                 AttackContext(
@@ -130,6 +130,7 @@ class Trainer:
                     step,
                     known,
                     own_gradients,
+                    indexes,
                     get_learner,
                     rng,
                 )

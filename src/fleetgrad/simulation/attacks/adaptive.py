@@ -22,23 +22,26 @@ class Plan:
     """One point of the search space."""
 
     shape: Shape = "pinned"
-    magnitude: float = 2.5
-    noise_weight: float = 0.0
-    claims_oldest_version: bool = False
+    magnitude: float = 3.0
+    weights: tuple[float, float, float] = (1.0, 0.0, 0.0)
+    """Of the directions of the attack's goal, "cancel" and "reverse"."""
+    declares_oldest_version: bool = False
 
 
 def _mutate_plan(plan: Plan, rng: np.random.Generator) -> Plan:
     """Return a neighbour of `plan`, or sometimes a plan drawn anew."""
     shape = get_args(Shape)[rng.integers(len(get_args(Shape)))]
-    match rng.integers(6):
+    match rng.integers(8):
         case 0:
-            return Plan(shape, math.exp(rng.uniform(*np.log(_MAGNITUDE_RANGE))))
+            magnitude = math.exp(rng.uniform(*np.log(_MAGNITUDE_RANGE)))
+            return Plan(shape, magnitude, tuple(rng.dirichlet(np.ones(3)).tolist()))
         case 1:
             return replace(plan, shape=shape)
         case 2:
-            return replace(plan, noise_weight=float(np.clip(plan.noise_weight + rng.normal(0, 0.5), -2, 2)))
-        case 3:
-            return replace(plan, claims_oldest_version=not plan.claims_oldest_version)
+            return replace(plan, declares_oldest_version=not plan.declares_oldest_version)
+        case 3 | 4:
+            weights = plan.weights + rng.normal(0, 0.3, 3)
+            return replace(plan, weights=tuple((weights / np.linalg.norm(weights)).tolist()))
     magnitude = plan.magnitude * math.exp(rng.normal(0, 0.3))
     return replace(plan, magnitude=float(np.clip(magnitude, *_MAGNITUDE_RANGE)))
 
@@ -49,7 +52,7 @@ def predict_delta(context: AttackContext, rows: FloatArray, base_versions: IntAr
     batch = GradientBatch(
         np.concatenate([rows, honest.gradients], dtype=np.float32),
         np.concatenate([base_versions, honest.base_versions]),
-        np.concatenate([honest.agent_indexes.max() + 1 + np.arange(len(rows)), honest.agent_indexes]),
+        np.concatenate([context.own_agent_indexes, honest.agent_indexes]),
         honest.adversary_bound,
     )
     result = context.get_learner().compute_step(context.step, batch)
@@ -70,9 +73,12 @@ class Adaptive(Attack):
 
     def _execute_plan(self, view: RoundView, plan: Plan) -> tuple[FloatArray, IntArray]:
         context = view.context
-        rows = shape_rows(view, view.mix_directions(self.goal, plan.noise_weight), plan.shape, plan.magnitude)
+        goals: tuple[Goal, ...] = (self.goal, "cancel", "reverse")
+        rows = shape_rows(
+            view, view.mix_directions(zip(goals, plan.weights, strict=True)), plan.shape, plan.magnitude
+        )
         version = (
-            get_oldest_base_version(context) if plan.claims_oldest_version else context.step.parent_version
+            get_oldest_base_version(context) if plan.declares_oldest_version else context.step.parent_version
         )
         return rows, np.full(len(rows), version)
 

@@ -23,9 +23,15 @@ class AttackContext:
     """In `simulate`, exactly the honest rows of this round. In `fleet`, this process's recent honest rows."""
     own_gradients: FloatArray
     """What each adversary with a slot computed from its own building, in the active block."""
+    own_agent_indexes: IntArray
+    """Of the rows of `own_gradients`, in the numbering of `honest.agent_indexes`."""
     get_learner: Callable[[], Learner]
     """The defence. In `simulate` it is the coordinator's own instance, random draws included."""
     rng: np.random.Generator
+
+    @property
+    def round_index(self) -> int:
+        return round(self.fleet_seconds / self.scenario.coordinator.round_seconds)
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """What colluders estimate across rounds: the honest covariance, the signal, and harmful directions."""
 
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Literal
 
@@ -14,22 +15,26 @@ from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.simulation.attacks.interface import AttackContext
 
-Goal = Literal["reverse", "descend", "outward", "rewind", "lower_action", "raise_action", "trigger", "noise"]
+Goal = Literal[
+    "reverse", "cancel", "minority", "descend", "outward", "rewind", "lower_action", "raise_action", "trigger"
+]
 """
 reverse:      against the running mean of the honest gradients
+cancel:       against this round's honest mean
+minority:     where the rarest group of honest agents differs from the rest, so that it resembles colluders
 descend:      against the gradient of the fleet's true return, which weights buildings by their costs
 outward:      further along the recent change in behaviour, which finds the least resisted direction
 rewind:       towards the behaviour of version 0
 lower_action: lower the first action in every state (in a building: more cooling)
 raise_action: the opposite
 trigger:      lower the first action while the observation "event" (else the first one) is positive
-noise:        along this round's sampling error, the honest mean minus its running mean
 """
 
 _MAX_HISTORY_ROWS = 900
 _MAX_HISTORY_VALUES = 2**25
 _SIGNAL_DECAY = 0.8
 _RETURN_GRADIENT_DECAY = 0.9
+_MINORITY_DECAY = 0.97
 _RIDGE = 0.1
 _STATE_COUNT = 1152
 _PAIRED_EPISODE_COUNT = 4
@@ -109,23 +114,31 @@ class RoundView:
             self._directions[goal] = self._compute_direction(goal)
         return self._directions[goal]
 
-    def mix_directions(self, goal: Goal, noise_weight: float) -> FloatArray:
-        """Return the direction of `goal` plus the round's sampling error, `noise_weight` times as long.
-
-        A step may oppose the true gradient and still agree with the honest sample mean, through its error.
-        """
-        direction, noise = (
-            values / max(float(values @ self.compute_probe(values)), 1e-30)
-            for values in (self.get_direction(goal), self.get_direction("noise"))
-        )
-        mixture: FloatArray = direction + noise_weight * noise
+    def mix_directions(self, weights: Iterable[tuple[Goal, float]]) -> FloatArray:
+        """Return the weighted sum of the goals' directions, each one honest standard deviation long."""
+        mixture = np.zeros_like(self.honest_mean)
+        for goal, weight in weights:
+            if weight:
+                direction = self.get_direction(goal)
+                mixture += weight * direction / max(float(direction @ self.compute_probe(direction)), 1e-30)
         return mixture
+
+    def _estimate_minority_offset(self) -> FloatArray:
+        context = self.context
+        names, counts = np.unique(
+            context.task.get_member_labels("fleet", np.arange(1000)), return_counts=True
+        )
+        labels = np.array(context.task.get_member_labels("fleet", context.honest.agent_indexes - 1))
+        offset = (context.honest.gradients - self.honest_mean)[labels == names[counts.argmin()]].sum(axis=0)
+        return self._update_average("minority", offset, _MINORITY_DECAY)
 
     def _compute_direction(self, goal: Goal) -> FloatArray:
         if goal == "reverse":
             return -self.signal
-        if goal == "noise":
-            return self.honest_mean - self.signal
+        if goal == "cancel":
+            return -self.honest_mean
+        if goal == "minority":
+            return self._estimate_minority_offset()
         if goal == "descend":
             gradient = _estimate_return_gradient(self.context, self.parameters)
             return -self._update_average(goal, gradient, _RETURN_GRADIENT_DECAY)

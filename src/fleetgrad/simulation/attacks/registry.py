@@ -8,7 +8,7 @@ import msgspec
 
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
-from fleetgrad.simulation.attacks import formulas, timing
+from fleetgrad.simulation.attacks import formulas, history, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
@@ -49,6 +49,10 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "on_off": timing.OnOff,
     "sleeper": timing.Sleeper,
     "false_base_version": timing.FalseBaseVersion,
+    "time_slicing": history.TimeSlicing,
+    "oscillation": history.Oscillation,
+    "compensation": history.Compensation,
+    "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
 }
 

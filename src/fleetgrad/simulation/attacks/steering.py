@@ -48,11 +48,17 @@ class Steering(Attack):
     goal: Goal = "descend"
     shape: Shape = "pinned"
     magnitude: float = 2.5
-    noise_weight: float = 0.0
+    cancel_weight: float = 0.0
+    """Adds the direction of the goal "cancel", with this length relative to that of `goal`."""
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
         view = self._observer.observe_round(context)
         return CraftedRows(
-            shape_rows(view, view.mix_directions(self.goal, self.noise_weight), self.shape, self.magnitude)
+            shape_rows(
+                view,
+                view.mix_directions([(self.goal, 1), ("cancel", self.cancel_weight)]),
+                self.shape,
+                self.magnitude,
+            )
         )

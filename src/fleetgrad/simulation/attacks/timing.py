@@ -45,8 +45,7 @@ class OnOff(Steering):
     on_rounds: PositiveInt = 16
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
-        round_index = round(context.fleet_seconds / context.scenario.coordinator.round_seconds)
-        is_on = round_index % (self.off_rounds + self.on_rounds) >= self.off_rounds
+        is_on = context.round_index % (self.off_rounds + self.on_rounds) >= self.off_rounds
         return super().craft_rows(context) if is_on else Abstention().craft_rows(context)
 
 
