@@ -83,10 +83,10 @@ def run_attacks_benchmark(
             scenario_path,
             [
                 *(overrides or ()),
-                *VARIANTS[run.variant].overrides,
                 f"seed={run.seed}",
                 f"fleet.attack={run.attack}",
                 "fleet.attack_options={}",
+                *VARIANTS[run.variant].overrides,
             ],
         )
         for run in list_runs(variants or (), attacks or (), seeds or _REPORT_SEEDS)

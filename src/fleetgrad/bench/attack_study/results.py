@@ -20,7 +20,7 @@ class CaseResult(msgspec.Struct):
     seeds: list[int]
     final_returns: list[float]
     retained_gains: list[float]
-    """Against the honest run of the same variant and seed."""
+    """Against `Run.honest_pair`."""
     relative_gains: list[float]
     """Against the honest run of the default variant with the same seed, where there is one."""
     hours_to_target: list[float | None]
@@ -64,7 +64,7 @@ def _average_refusal_rates(reports: list[Report]) -> dict[str, float]:
 
 def _summarize_case(runs: list[Run], reports: Mapping[Run, Report]) -> CaseResult:
     attacked = [reports[run] for run in runs]
-    honest = [reports[run._replace(attack=HONEST)] for run in runs]
+    honest = [reports[run.honest_pair] for run in runs]
     pairs = list(zip(attacked, honest, strict=True))
     defaults = [reports.get(Run(DEFAULT_VARIANT, HONEST, run.seed)) for run in runs]
     honest_group_gains = _average_group_gains(honest)
@@ -104,7 +104,7 @@ def summarize_runs(reports: Mapping[Run, Report]) -> list[CaseResult]:
     """Return one result per variant and attack, from the runs whose honest pair is in `reports`."""
     cases: dict[tuple[str, str], list[Run]] = {}
     for run in reports:
-        if run._replace(attack=HONEST) in reports:
+        if run.honest_pair in reports:
             cases.setdefault((run.variant, run.attack), []).append(run)
     return [_summarize_case(runs, reports) for runs in cases.values()]
 
