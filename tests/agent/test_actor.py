@@ -81,25 +81,29 @@ def test_actor_without_episodes_always_deploys_the_latest_policy():
 
 
 @pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf, 1e300])
-def test_invalid_observation_gives_the_fallback_and_discards_the_episode(value):
-    actor, policy = Actor(BASIS, 2, 1.0), create_policy(1)
+def test_invalid_observation_gives_the_fallback_and_its_episode_is_left_out(value):
+    actor, policy = Actor(BASIS, 3, 1.0), create_policy(1)
     run_episode(actor, policy, [1.0])
     action = actor.select_action(policy, np.array([0.0, value, 0.0]))
+    actor.record_reward(1.0)
     assert THERMOSTAT.choose_setpoint(action) == (24.0, "fallback")
-    assert run_episode(actor, policy, [2.0]) == get_deployed_action(policy)
-    assert actor.source.provide_gradient(None) is None
+    assert np.isfinite(run_episode(actor, policy, [2.0])).all()
     run_episode(actor, policy, [3.0])
-    assert np.isfinite(actor.source.provide_gradient(None).values).all()
+    values = actor.source.provide_gradient(None).values
+    assert np.isfinite(values).all() and values.any()
 
 
-def test_missing_or_invalid_reward_discards_the_episode():
-    actor, policy = Actor(BASIS, 2, 1.0), create_policy(1)
+def test_episodes_without_valid_rewards_give_no_gradient_and_do_not_hold_the_policy():
+    actor, policy = Actor(BASIS, 3, 1.0), create_policy(1)
     run_episode(actor, policy, [1.0])
     run_episode(actor, policy, [math.inf])
     actor.select_action(policy, OBSERVATION)
     actor.end_episode()
     actor.end_episode()
     assert actor.source.provide_gradient(None) is None
+    for reward in (1.0, 2.0, 3.0):
+        run_episode(actor, create_policy(2), [reward])
+    assert actor.source.provide_gradient(None).policy.version == 2
 
 
 def test_policy_that_arrives_during_an_episode_is_deployed_but_not_recorded():

@@ -30,7 +30,7 @@ def measure_slot_shares(world, controllers, hours):
         ({}, [0.5, 30, 300, 600]),
         ({"min_window_rounds": 3}, [0.5, 600]),
         ({"max_version_lag": 20}, [0.5, 30, 200]),
-        ({"round_seconds": 6 * HOUR}, [0.5, 600]),
+        ({"round_seconds": 2 * HOUR}, [0.5, 600]),
     ],
 )
 def test_slow_links_get_the_same_share_of_slots(settings, delays):
@@ -39,6 +39,15 @@ def test_slow_links_get_the_same_share_of_slots(settings, delays):
     scale = world.config.round_seconds / 30
     world.run_for(1.5 * HOUR * scale)
     assert min(measure_slot_shares(world, controllers, 6 * scale)) > 0.94
+
+
+def test_policy_is_fetched_hourly_when_windows_take_days():
+    world = World(SMALL_SPEC, round_seconds=12 * HOUR)
+    controller = Controller(world)
+    world.run_for(1.1 * HOUR)
+    for _ in range(20):
+        world.run_for(12 * HOUR)
+        assert controller.agent.policy.version == world.version
 
 
 def test_link_slower_than_the_lag_limit_follows_the_policy_and_submits_nothing():

@@ -15,6 +15,9 @@ from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import SampleArray
 from fleetgrad.policy.network import sample_actions, select_actions
 
+_MIN_EPISODE_COUNT = 2
+"""An episode's baseline comes from the others."""
+
 
 class _Step(NamedTuple):
     observation: FloatArray
@@ -25,14 +28,14 @@ class _Step(NamedTuple):
 class Actor:
     """Call `select_action` and `record_reward` at each step, and `end_episode` after the last.
 
-    A gradient needs `episode_count` episodes under one policy, so the actor explores under the policy that
-    was installed when the first of them began. It uses the latest policy without exploration if
+    A gradient needs a batch of episodes under one policy, so for `episode_count` episodes the actor explores
+    under the policy that was installed when the first began. It uses the latest policy without exploration if
     `episode_count` is 0, and while a gradient of that policy waits for a slot, as on an offline controller.
     """
 
     def __init__(self, basis: BlockBasis, episode_count: int, discount: float) -> None:
-        if episode_count < 0 or episode_count == 1:
-            raise InputError(f"episode_count={episode_count} is neither 0 nor at least 2")
+        if episode_count != 0 and episode_count < _MIN_EPISODE_COUNT:
+            raise InputError(f"episode_count={episode_count} is neither 0 nor at least {_MIN_EPISODE_COUNT}")
         self.source = LatestGradient()
         """The gradient source for `AgentRuntime`."""
         self._basis = basis
@@ -41,63 +44,60 @@ class Actor:
         self._rng = np.random.default_rng()
         self._policy: Policy | None = None
         self._parameters = basis.initial_parameters
-        self._episodes: list[list[_Step]] = []
-        self._steps: list[_Step] = []
+        self._batch: list[list[_Step]] = []
+        """The episodes so far, including the current one. Empty while the actor does not explore."""
         self._is_episode_start = True
-        self._is_recording = False
 
     def select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
-        """Return None if there is no policy or a value is not finite. The episode then gives no gradient."""
+        """Return None if there is no policy or a value is not finite. The episode is then left out."""
         spec = self._basis.spec
         if np.shape(observation) != (spec.observation_size,):
             raise InputError(
                 f"observation has shape {np.shape(observation)}, expected ({spec.observation_size},)"
             )
-        if self._is_episode_start:
-            self._start_episode(policy)
+        is_episode_start, self._is_episode_start = self._is_episode_start, False
         if policy is None:
             return None
-        if not (self._is_recording or self._episodes):
+        if not self._batch:
             self._load_policy(policy)
+        if (
+            is_episode_start
+            and self._episode_count
+            and (self._batch or not self.source.has_gradient(policy.version))
+        ):
+            self._batch.append([])
         with np.errstate(all="ignore"):
             observations = np.array([observation], np.float32)
-            if self._is_recording:
+            if self._batch:
                 samples, actions = sample_actions(spec, self._parameters, observations, self._rng)
-                self._steps.append(_Step(observations[0], samples[0]))
+                self._batch[-1].append(_Step(observations[0], samples[0]))
             else:
                 actions = select_actions(spec, self._parameters, observations)
-        if np.isfinite(observations).all() and np.isfinite(actions).all():
-            return np.asarray(actions[0])
-        self._is_recording = False
-        return None
+        is_valid = np.isfinite(observations).all() and np.isfinite(actions).all()
+        return np.asarray(actions[0]) if is_valid else None
 
     def record_reward(self, reward: float) -> None:
-        """Give the reward of the last action. An episode with a missing reward gives no gradient."""
-        if self._steps:
-            self._steps[-1] = self._steps[-1]._replace(reward=reward)
+        """Give the reward of the last action. An episode with a missing reward is left out."""
+        if self._batch:
+            self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
-        if self._is_recording and all(math.isfinite(step.reward) for step in self._steps):
-            self._episodes.append(self._steps)
-        self._steps, self._is_episode_start, self._is_recording = [], True, False
-        if self._policy is not None and self._episodes and len(self._episodes) == self._episode_count:
-            trajectories, self._episodes = _pad_episodes(self._episodes), []
-            values = compute_full_gradient(
-                self._basis.spec, self._parameters, trajectories, discount=self._discount
-            )
-            self.source.put_gradient(Gradient(self._policy, values))
-
-    def _start_episode(self, policy: Policy | None) -> None:
-        self._is_episode_start = False
-        if policy is None or self._episode_count == 0:
+        self._is_episode_start = True
+        if self._policy is None or len(self._batch) < self._episode_count:
             return
-        if not self._episodes:
-            self._load_policy(policy)
-        self._is_recording = bool(self._episodes) or not self.source.has_gradient(policy.version)
+        episodes, self._batch = list(filter(_is_finite, self._batch)), []
+        if len(episodes) >= _MIN_EPISODE_COUNT:
+            spec, trajectories = self._basis.spec, _pad_episodes(episodes)
+            values = compute_full_gradient(spec, self._parameters, trajectories, discount=self._discount)
+            self.source.put_gradient(Gradient(self._policy, values))
 
     def _load_policy(self, policy: Policy) -> None:
         if self._policy is None or self._policy.version != policy.version:
             self._policy, self._parameters = policy, self._basis.reconstruct(policy.coefficients)
+
+
+def _is_finite(steps: list[_Step]) -> bool:
+    return all(np.isfinite(column).all() for column in zip(*steps, strict=True))
 
 
 def _pad_episodes(episodes: list[list[_Step]]) -> Trajectories:

@@ -10,6 +10,8 @@ from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
 from fleetgrad.protocol.messages import Fetch, Reply
 
 _MAX_PROBE_INTERVAL_SECONDS = 300.0
+_MAX_FETCH_INTERVAL_SECONDS = 3600.0
+"""With windows of days, new versions and rollbacks must still arrive soon."""
 _PARTS_PER_REFILL = 6
 """A gateway allows 8 replies per round, or per `_MAX_REFILL_SECONDS` if rounds are longer."""
 _MAX_REFILL_SECONDS = 30.0
@@ -22,7 +24,7 @@ class Fetcher:
         self._link = link
         self._sender = sender
         self._refetch_time = -math.inf
-        """When to ask for the latest policy outside the plan: at the start, and after a failure."""
+        """When to ask for the latest policy outside the plan: at the start, after a failure, and hourly."""
         self._download_resume_time = -math.inf
         self._last_refetch_time = -math.inf
 
@@ -44,7 +46,7 @@ class Fetcher:
 
     def handle_reply(self, sent: SentRequest, reply: Reply, now: float) -> None:
         sync, fetch = self._sync, sent.request.fetch
-        self._refetch_time = math.inf
+        self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
         if reply.part is None or fetch is None or sent.base is None:
             return
         previous_download = sync.download
@@ -65,7 +67,7 @@ class Fetcher:
 
     def _fetch_latest(self, is_planned: bool, now: float) -> None:
         planner, base, download = self._planner, self._sync.verified, self._sync.download
-        self._refetch_time = math.inf
+        self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
         part_count = self._sender.choose_part_count(now)
         if download is not None and len(download.parts) > part_count:
             return  # the reply could not complete a policy, and would only displace the download
