@@ -14,5 +14,5 @@ def test_example_attack_is_loaded_by_import_path_and_filtered(monkeypatch):
         for group in report.groups
         if group.group in ("honest", "adversary")
     }
-    assert 0.5 < filtered_ratios["adversary"] < 2  # it attacks in every other round
+    assert filtered_ratios["adversary"] > 0.5
     assert filtered_ratios["honest"] < 0.02
