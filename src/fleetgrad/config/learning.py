@@ -34,11 +34,11 @@ class LearningConfig(Section, frozen=True):
     episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 32
     """The return that undetectable attackers can cost falls in proportion to this count."""
     discount: Annotated[float, Meta(gt=0, le=1)] = 1.0
-    step_size: Annotated[float, Meta(gt=0, le=100)] = 8.0
+    step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0
     """Of the first step, in the Fisher metric, per unit of mean normalized advantage."""
-    step_decay_versions: Annotated[float, Meta(gt=0)] = 25.0
+    step_decay_versions: Annotated[float, Meta(gt=0)] = 35.0
     """Step n has the size step_size / (1 + n / step_decay_versions)."""
-    min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.05
+    min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.07
     """The decay stops at this fraction of step_size, so that the policy can follow a changing fleet."""
     damping: Annotated[float, Meta(ge=1e-3, le=100)] = 0.03
     """Added to the Fisher matrix, as a fraction of its mean eigenvalue."""
@@ -55,5 +55,6 @@ class LearningConfig(Section, frozen=True):
     corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
     staleness: Literal["control_variate", "discard", "none"] = "control_variate"
     collusion_filter: bool = True
+    history_filter: bool = True
     pessimistic_aggregate: bool = True
     metric_repair: bool = True

@@ -1,43 +1,33 @@
-"""The collusion filter: finds coherent one-sided groups among whitened, clipped gradients."""
+"""The collusion filter: refuses a large group of one round's gradients that lies far from the majority."""
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray
+from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.learning.pursuit import find_group_tests
 from fleetgrad.learning.rows import ScaledRows
 
-_COMPONENT_COUNT = 32
-_THRESHOLD = 4.0
-_MIN_GROUP_FRACTION = 0.08
+MAX_COMPONENTS = 24
+ROWS_PER_COMPONENT = 16
+GROUP_DISTANCE = 4.0
+REFUSAL_DISTANCE = 3.0
+MIN_GROUP_FRACTION = 0.07
 
 
-def find_colluders(rows: ScaledRows, adversary_bound: int, rng: np.random.Generator) -> BoolArray:
-    """Mark the rows that lie far on one side of a principal direction, if they are many."""
-    removed = np.zeros(len(rows), bool)
-    component_count = min(_COMPONENT_COUNT, len(rows) // 8, rows.source.shape[1])
-    if component_count < 2:
-        return removed
-    basis = rng.standard_normal((len(rows), component_count))
-    for _ in range(3):
-        images = rows.combine_rows((basis - basis.mean(axis=0)).T)
-        products = rows.project_rows(images).T
-        basis = np.linalg.qr(products - products.mean(axis=0))[0]
-    coordinates = products @ np.linalg.eigh(images @ images.T)[1]
-    for _ in range(3):
-        scores = coordinates[~removed]
-        ordered = np.sort(scores, axis=0)
-        half = len(scores) // 2
-        widths = ordered[half:] - ordered[: len(scores) - half]
-        starts, columns = widths.argmin(axis=0), np.arange(component_count)
-        centers = (ordered[starts, columns] + ordered[starts + half, columns]) / 2
-        scores = (scores - centers) / (widths.min(axis=0) / 1.349 + 1e-20)
-        tails = np.hstack([scores > _THRESHOLD, scores < -_THRESHOLD])
-        counts = tails.sum(axis=0)
-        excess = counts - np.roll(counts, component_count)
-        best = excess.argmax()
-        if (
-            excess[best] < _MIN_GROUP_FRACTION * len(rows)
-            or counts[best] + removed.sum() > 1.3 * adversary_bound
-        ):
-            break
-        removed[np.flatnonzero(~removed)[tails[:, best]]] = True
-    return removed
+def find_colluders(
+    rows: ScaledRows, adversary_bound: int, weights: FloatArray | float, rng: np.random.Generator
+) -> BoolArray:
+    """Mark at most `adversary_bound` rows. A row's distance counts in proportion to its weight, at most one.
+
+    Isolated outliers stay: they are the buildings that a policy hurts.
+    """
+    is_refused = np.zeros(len(rows), bool)
+    component_count = min(MAX_COMPONENTS, len(rows) // ROWS_PER_COMPONENT, rows.source.shape[1])
+    if component_count == 0:
+        return is_refused
+    tests = find_group_tests(rows, component_count, rng, power_iterations=2, refinements=0)
+    min_group_size = MIN_GROUP_FRACTION * len(rows) + len(rows) ** 0.5 / 2
+    scores = tests.scores * weights
+    group_scores = scores[(scores > GROUP_DISTANCE).sum(axis=1) >= min_group_size]
+    distances = group_scores.max(axis=0, initial=0)
+    is_refused[np.argsort(-distances)[:adversary_bound]] = True
+    return is_refused & (distances > REFUSAL_DISTANCE)

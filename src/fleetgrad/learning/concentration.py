@@ -17,12 +17,13 @@ def compute_clipping_scales(
 ) -> FloatArray:
     """Return the factor that clips each row, or zero if the row is refused.
 
-    The clipping radius is the largest norm after the `adversary_bound` largest, so it never exceeds the
-    largest honest norm. By Markov's inequality, a row whose mean squared norm is at most R^2 exceeds
-    R / sqrt(p) with probability at most p. R is the larger of the radius and `expected_norm`, the root mean
-    square that the Fisher matrix predicts.
+    The clipping radius is the median norm, so no row outweighs a typical honest one. By Markov's inequality,
+    a row whose mean squared norm is at most R^2 exceeds R / sqrt(p) with probability at most p. R is the
+    larger of `expected_norm`, which the Fisher matrix predicts, and the largest norm after the
+    `adversary_bound` largest, which cannot exceed the largest honest norm.
     """
-    radius = float(np.sort(norms)[len(norms) - 1 - adversary_bound]) or expected_norm
-    limit = max(radius, expected_norm) / false_rejection_probability**0.5
+    ordered = np.sort(norms)
+    bound = max(float(ordered[-1 - adversary_bound]), expected_norm)
+    radius = float(ordered[(len(norms) - 1) // 2]) or bound
     scales = np.divide(radius, norms, out=np.ones_like(norms), where=norms > radius)
-    return np.where(norms <= limit, scales, 0)
+    return np.where(norms <= bound / false_rejection_probability**0.5, scales, 0)

@@ -44,5 +44,7 @@ def take_corrective_steps(
     values = compute_increment(aggregate)
     for _ in range(step_count):
         estimates = metric.whiten_gradients(compute_differences(values))
-        values += compute_increment(aggregate + shrink_difference(estimates, metric.whiten_step(values)))
+        values += compute_increment(
+            aggregate + shrink_difference(estimates, metric.whiten_gradients(metric.fisher @ values))
+        )
     return values

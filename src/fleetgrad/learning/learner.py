@@ -2,68 +2,58 @@
 
 import hashlib
 import struct
-from collections.abc import Callable
-from dataclasses import dataclass, replace
-from functools import cache
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.learning.aggregate import compute_pessimistic_mean
 from fleetgrad.learning.concentration import compute_clipping_scales, compute_row_norms
 from fleetgrad.learning.corrective import take_corrective_steps
-from fleetgrad.learning.defence import Aggregate, aggregate_gradients
+from fleetgrad.learning.defence import filter_gradients
+from fleetgrad.learning.history import AgentHistory, Residuals, compute_residuals
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
-from fleetgrad.learning.metric import Metric, update_fleet_covariance
-from fleetgrad.learning.reference import PairedRollouts, ReferenceStates
-from fleetgrad.learning.staleness import compute_relevance_weights, interpolate_by_lag
+from fleetgrad.learning.metric import Metric, update_covariance
+from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.staleness import correct_staleness
 from fleetgrad.learning.trust_region import find_step_scale
 from fleetgrad.policy.basis import BlockBasis
 
 MAX_BLOCK_SIZE = 8192
 """The metric is a dense matrix over the active block."""
+MAX_NORM_RATIO = 2.0
+"""Above this ratio of median to predicted norm, the simulator does not cover the fleet's states."""
+MIN_SIGNAL_RATIO = 0.8
+"""Corrective steps need an aggregate of this norm, relative to the sampling error of a plain mean."""
+DROP = 1
 
 _STATE_FORMAT = struct.Struct("<BI8s")
 """Format version, steps taken, and the key of the step's `_Memory`."""
 _STATE_VERSION = 1
-_MAX_UNCOMMITTED_STEPS = 16
-
-STATE_COUNT = 1024
-FRESH = 0.02
-CURVATURE = 0.1
-MIN_SIGNAL_RATIO = 1.0
-MAX_NORM_RATIO = 2.5
-INITIAL_DAMPING = 2.0
-DAMPING_STEPS = 5
-SHORT_LAG = 4
+_MAX_UNCOMMITTED_STEPS = 2
+_NON_FINITE_REASON = "non-finite step: the learner's simulator returned a non-finite observation or reward"
 
 
 @dataclass(frozen=True)
 class _Memory:
-    """What a step passes to the next one in the same process. Losing it costs a little precision."""
+    """What a step passes to the next one in the same process, if the step is committed."""
 
-    block_index: int
-    rounding_error: FloatArray
+    rounding_error: FloatArray | float = 0.0
     """In lattice units."""
-    fisher: FloatArray | None = None
-    divergence: float = 0.0
     fleet_covariance: FloatArray | None = None
+    residuals: Residuals | None = None
 
 
-@dataclass(frozen=True)
-class _Reference:
-    """The work of `prepare_step`."""
-
-    key: tuple[int, int, bytes, bytes]
-    step_index: int
-    memory: _Memory
-    parameters: FloatArray
-    states: ReferenceStates
-    metric: Metric
-    rollouts: PairedRollouts
-    get_base_outputs: Callable[[int], FloatArray]
+class _Aggregate(NamedTuple):
+    mean: FloatArray
+    """Whitened."""
+    accepted: BoolArray
+    residuals: Residuals | None = None
+    mean_history_weight: float = 1.0
 
 
 class NaturalGradientLearner:
@@ -79,192 +69,166 @@ class NaturalGradientLearner:
             )
         self._config, self._basis, self._task, self._seed = config, basis, task, seed
         self._is_defended = is_defended
-        self._reference: _Reference | None = None
-        self._memories: dict[bytes, _Memory] = {}
-        self._episode_length = float(task.horizon)
+        self._history = AgentHistory(basis.spec.block_size)
+        self._context_key: tuple[int, int, bytes, bytes] | None = None
+        self._reference: Reference | None = None
+        self._step_index = 0
+        self._memory = _Memory()
+        self._uncommitted: dict[bytes, _Memory] = {}
 
     def prepare_step(self, context: StepContext) -> None:
         self._get_reference(context)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         config, reference = self._config, self._get_reference(context)
-        rng = np.random.default_rng([self._seed, context.parent_version, 1])
-        metric, memory = reference.metric, reference.memory
-        gradients, weights = self._correct_staleness(context, batch, reference, metric)
+        no_change = np.zeros(self._basis.spec.block_size, np.int32)
+        if reference is None:
+            return StepResult(np.ones(len(batch.gradients), bool), no_change, pause_reason=_NON_FINITE_REASON)
+        lags = context.parent_version - batch.base_versions
+        gradients, weights = self._treat_staleness(reference, batch.gradients, lags)
+
+        metric = reference.metric
         rows = metric.whiten_gradients(gradients)
         norms = compute_row_norms(rows)
-        norm_ratio = float(np.median(norms)) / max(metric.expected_norm, 1e-6)
-
-        is_repaired = config.metric_repair and norm_ratio > MAX_NORM_RATIO
-        if is_repaired:
+        norm_ratio = float(np.median(norms)) / metric.expected_norm
+        clipped = None
+        if config.metric_repair and norm_ratio > MAX_NORM_RATIO:
             scales = compute_clipping_scales(
                 norms, batch.adversary_bound, 0, config.false_rejection_probability
             )
             clipped = batch.gradients * scales[:, None]
-            covariance = update_fleet_covariance(memory.fleet_covariance, clipped)
-            metric = Metric(metric.fisher + covariance, self._get_damping(reference.step_index))
-            gradients, weights = self._correct_staleness(context, batch, reference, metric)
+            metric = reference.create_metric(
+                metric.fisher + update_covariance(self._memory.fleet_covariance, clipped)
+            )
             rows = metric.whiten_gradients(gradients)
             norms = compute_row_norms(rows)
 
-        if self._is_defended:
-            aggregate = aggregate_gradients(
-                rows, batch.adversary_bound, config, rng, expected_norm=metric.expected_norm, weights=weights
-            )
-        else:
-            aggregate = Aggregate(weights @ rows / len(rows), np.ones(len(rows), bool))
-        if is_repaired:
-            covariance = update_fleet_covariance(memory.fleet_covariance, clipped[aggregate.accepted])
-            memory = replace(memory, fleet_covariance=covariance)
-
-        signal_ratio = float(np.linalg.norm(aggregate.mean) / max(np.median(norms), 1e-30)) * len(rows) ** 0.5
-        step_count = config.corrective_steps if signal_ratio > MIN_SIGNAL_RATIO and not is_repaired else 0
-        decay = max(config.min_step_fraction, 1 / (1 + reference.step_index / config.step_decay_versions))
+        aggregate = self._aggregate_rows(context, batch, rows, weights, metric)
+        sampling_error = (float(np.median(norms)) or metric.expected_norm) / len(rows) ** 0.5
+        signal_ratio = float(np.linalg.norm(aggregate.mean)) / sampling_error
+        step_count = config.corrective_steps if signal_ratio > MIN_SIGNAL_RATIO and clipped is None else 0
+        decay = max(config.min_step_fraction, 1 / (1 + self._step_index / config.step_decay_versions))
         values = take_corrective_steps(
             aggregate.mean,
             metric,
             reference.rollouts.compute_gradient_differences,
-            rate=self._get_initial_rate() * decay,
+            rate=config.step_size * decay / reference.gradient_scale,
             max_increment_divergence=config.max_increment_divergence,
             step_count=step_count,
         )
         if not np.isfinite(values).all():
-            return StepResult(
-                aggregate.accepted,
-                np.zeros(len(values), np.int32),
-                pause_reason="non-finite step: the learner's simulator returned a non-finite value",
-            )
-        delta, memory = self._round_step(context, batch, reference, memory, values)
+            return StepResult(aggregate.accepted, no_change, pause_reason=_NON_FINITE_REASON)
+        target, divergence = self._limit_step(reference, values, int(np.median(lags)))
+        delta = np.rint(target).astype(np.int32)
+
+        covariance = self._memory.fleet_covariance
+        if clipped is not None:
+            covariance = update_covariance(covariance, clipped[aggregate.accepted])
+        memory = _Memory(target - delta, covariance, aggregate.residuals)
+        state = self._store_memory(memory, delta.tobytes() + norms.tobytes())
         diagnostics = {
             "norm_ratio": norm_ratio,
-            "metric_repaired": float(is_repaired),
+            "metric_repaired": float(clipped is not None),
+            "group_influence": self._history.influence,
+            "mean_history_weight": aggregate.mean_history_weight,
             "signal_ratio": signal_ratio,
             "corrective_steps": float(step_count),
-            "divergence": memory.divergence,
+            "divergence": divergence,
         }
-        state = self._store_memory(reference, memory, delta.tobytes() + norms.tobytes())
         return StepResult(aggregate.accepted, delta, state, diagnostics=diagnostics)
 
-    def _get_initial_rate(self) -> float:
-        """A whitened gradient is the mean normalized advantage times the square root of the step count."""
-        step_count = self._episode_length * self._config.episodes_per_gradient
-        return float(self._config.step_size / step_count**0.5)
-
-    def _get_damping(self, step_index: int) -> float:
-        """Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue."""
-        return self._config.damping + INITIAL_DAMPING / (1 + step_index / DAMPING_STEPS)
-
-    def _get_reference(self, context: StepContext) -> _Reference:
-        basis, block_index = self._basis, context.block_index
-        coefficients = context.history.get_coefficients(context.parent_version)
-        key = (context.parent_version, block_index, coefficients.digest, context.optimizer_state)
-        if self._reference is not None and self._reference.key == key:
-            return self._reference
-        step_index, memory = self._load_memory(context)
-        rng = np.random.default_rng([self._seed, context.parent_version, 0])
-        parameters = basis.reconstruct(coefficients)
-        # The Fisher matrix is a running mean, which a large step makes obsolete.
-        obsolete_fraction = 1.0 if memory.fisher is None else min(memory.divergence / FRESH, 1)
-        batch_count = 1 + int(3 * obsolete_fraction)
-        weight = max(obsolete_fraction, 0.15)
-        fisher = np.zeros((basis.spec.block_size,) * 2, np.float32)
-        for _ in range(batch_count):
-            states = ReferenceStates(
-                basis, self._task, parameters, block_index, STATE_COUNT, self._episode_length, rng
-            )
-            self._episode_length = states.mean_episode_length
-            fisher += states.compute_fisher()
-        fisher *= weight / batch_count
-        if memory.fisher is not None:
-            fisher += (1 - weight) * memory.fisher
-        self._reference = _Reference(
-            key,
-            step_index,
-            replace(memory, fisher=fisher),
-            parameters,
-            states,
-            Metric(fisher, self._get_damping(step_index)),
-            PairedRollouts(
-                basis, self._task, self._config, parameters, block_index, self._episode_length, rng
-            ),
-            cache(
-                lambda lag: (
-                    states.compute_outputs(
-                        basis.reconstruct(context.history.get_coefficients(context.parent_version - lag))
-                    )
-                    if lag
-                    else states.outputs
-                )
-            ),
-        )
-        return self._reference
-
-    def _correct_staleness(
-        self, context: StepContext, batch: GradientBatch, reference: _Reference, metric: Metric
+    def _treat_staleness(
+        self, reference: Reference, gradients: FloatArray, lags: IntArray
     ) -> tuple[FloatArray, FloatArray]:
-        """Return the gradients at the reference policy, and the weight of each."""
-        if self._config.staleness == "none":
-            return batch.gradients, np.ones(len(batch.gradients), np.float32)
-        if self._config.staleness == "discard":
-            is_kept = batch.base_versions >= np.median(batch.base_versions)
-            return batch.gradients, (is_kept / is_kept.mean()).astype(np.float32)
-        states, lags = reference.states, context.parent_version - batch.base_versions
-        get_outputs = reference.get_base_outputs
-        gradients = interpolate_by_lag(
-            lambda lag: states.compute_displacement(get_outputs(lag)), lags, context.parent_version
-        )
-        gradients *= -CURVATURE * (self._episode_length * self._config.episodes_per_gradient) ** 0.5
-        gradients *= (lags / (lags + SHORT_LAG))[:, None]
-        gradients += batch.gradients
-        distances = interpolate_by_lag(
-            lambda lag: states.compute_divergence(get_outputs(lag), states.outputs) ** 0.5,
-            lags,
-            context.parent_version,
-        )
-        return gradients, compute_relevance_weights(distances**2)
+        """Return the gradients at the reference policy, and a weight in [0, 1] for each."""
+        if self._config.staleness == "control_variate":
+            return correct_staleness(reference, gradients, lags)
+        max_lag = np.median(lags) if self._config.staleness == "discard" else np.inf
+        return gradients, (lags <= max_lag).astype(np.float32)
 
-    def _round_step(
+    def _aggregate_rows(
         self,
         context: StepContext,
         batch: GradientBatch,
-        reference: _Reference,
-        memory: _Memory,
-        values: FloatArray,
-    ) -> tuple[IntArray, _Memory]:
-        """Apply the trust region to the lattice point itself, and carry the rounding error forward."""
+        rows: FloatArray,
+        weights: FloatArray,
+        metric: Metric,
+    ) -> _Aggregate:
+        config = self._config
+        if not self._is_defended:
+            return _Aggregate(weights @ rows / weights.sum(), np.ones(len(rows), bool))
+        rng = np.random.default_rng([self._seed, context.parent_version, 1])
+        kept = filter_gradients(rows, batch.adversary_bound, config, rng, metric.expected_norm, weights)
+        residuals = compute_residuals(kept, batch.agent_indexes, weights) if config.history_filter else None
+        history_weights = (
+            np.ones(len(kept)) if residuals is None else self._history.compute_weights(residuals)
+        )
+        kept_weights = weights[kept.indexes]
+        mean = compute_pessimistic_mean(
+            kept.reweight_rows(kept_weights * history_weights),
+            int(DROP * batch.adversary_bound) if config.pessimistic_aggregate else 0,
+        )
+        accepted = np.isin(np.arange(len(rows)), kept.indexes)
+        mean = mean / kept_weights[kept_weights > 0].mean()
+        return _Aggregate(mean, accepted, residuals, float(history_weights.mean()))
+
+    def _limit_step(
+        self, reference: Reference, values: FloatArray, median_lag: int
+    ) -> tuple[FloatArray, float]:
+        """Return the step in lattice units, with the rounding error of earlier steps, and its divergence.
+
+        The trust region tests the nearest lattice point, which is the policy that agents receive.
+        """
         basis, lattice_step = self._basis, self._basis.spec.lattice_step
 
         def get_target(scale: float) -> FloatArray:
-            return memory.rounding_error + values * (scale / lattice_step)
+            return values * (scale / lattice_step) + self._memory.rounding_error
 
         def create_parameters(scale: float) -> FloatArray:
             rounded = np.rint(get_target(scale)) * lattice_step
-            return reference.parameters + basis.expand(rounded, context.block_index)
+            return reference.parameters + basis.expand(rounded, reference.context.block_index)
 
-        base = context.history.get_coefficients(
-            int(np.sort(batch.base_versions)[len(batch.base_versions) // 2])
-        )
-        scale, divergence = find_step_scale(
-            reference.states, create_parameters, basis.reconstruct(base), self._config
-        )
-        delta = np.rint(get_target(scale))
-        return delta.astype(np.int32), replace(
-            memory, rounding_error=get_target(scale) - delta, divergence=divergence
-        )
+        base_outputs = reference.get_base_outputs(median_lag)
+        scale, divergence = find_step_scale(reference.states, create_parameters, base_outputs, self._config)
+        return get_target(scale), divergence
 
-    def _store_memory(self, reference: _Reference, memory: _Memory, step_data: bytes) -> bytes:
-        """Return the optimizer state. `memory` takes effect only if that state is committed."""
+    def _get_reference(self, context: StepContext) -> Reference | None:
+        """Return the parent's reference, or None if the simulator is not finite there."""
+        digest = context.history.get_coefficients(context.parent_version).digest
+        key = (context.parent_version, context.block_index, digest, context.optimizer_state)
+        if key == self._context_key:
+            return self._reference
+        self._step_index, memory = self._load_memory(context.optimizer_state)
+        if memory.residuals is not None:
+            self._history.record_round(memory.residuals)
+        rng = np.random.default_rng([self._seed, context.parent_version, 0])
+        previous, self._reference, self._context_key = self._reference, None, None
+        try:
+            reference = Reference(
+                self._config, self._basis, self._task, context, self._step_index, previous, rng
+            )
+        except FloatingPointError:
+            return None
+        if reference.transition is not None:
+            self._history.change_block(reference.transition)
+            memory = _Memory()
+        self._history.update_tests(rng)
+        self._context_key, self._reference, self._memory = key, reference, memory
+        return reference
+
+    def _store_memory(self, memory: _Memory, step_data: bytes) -> bytes:
+        """Return the optimizer state that selects `memory`."""
         key = hashlib.blake2b(step_data, digest_size=8).digest()
-        self._memories = {**dict(list(self._memories.items())[1 - _MAX_UNCOMMITTED_STEPS :]), key: memory}
-        return _STATE_FORMAT.pack(_STATE_VERSION, reference.step_index + 1, key)
+        self._uncommitted = {
+            **dict(list(self._uncommitted.items())[1 - _MAX_UNCOMMITTED_STEPS :]),
+            key: memory,
+        }
+        return _STATE_FORMAT.pack(_STATE_VERSION, self._step_index + 1, key)
 
-    def _load_memory(self, context: StepContext) -> tuple[int, _Memory]:
+    def _load_memory(self, state: bytes) -> tuple[int, _Memory]:
         """Return the number of steps taken and the parent's memory. Another algorithm's state is ignored."""
-        empty = _Memory(context.block_index, np.zeros(self._basis.spec.block_size, np.float32))
-        state = context.optimizer_state
+        uncommitted, self._uncommitted = self._uncommitted, {}
         if len(state) != _STATE_FORMAT.size or state[0] != _STATE_VERSION:
-            return 0, empty
+            return 0, _Memory()
         _, step_index, key = _STATE_FORMAT.unpack(state)
-        memory = self._memories.get(key, empty)
-        self._memories = {key: memory}
-        return step_index, memory if memory.block_index == context.block_index else empty
+        return step_index, uncommitted.get(key, _Memory())

@@ -8,21 +8,27 @@ from scipy.linalg.lapack import strtri
 from fleetgrad.arrays import FloatArray
 
 _MIN_RIDGE = 1e-12
+_ROWS_PER_COEFFICIENT = 8
+_MIN_COVARIANCE_WEIGHT = 0.02
 
 
 class Metric:
-    """A damped Fisher matrix F + ridge I = L L^T. A gradient g whitens to L^-1 g, and a step s to L^T s."""
+    """A damped matrix F + ridge I = L L^T. A gradient g whitens to L^-1 g, and a step s to L^T s.
 
-    def __init__(self, fisher: FloatArray, damping: float) -> None:
+    `damping` and `noise` are fractions of the mean eigenvalue of F. `noise` is the variance that encoding adds
+    to each coefficient of a gradient; the ridge is their sum.
+    """
+
+    def __init__(self, fisher: FloatArray, damping: float, noise: float = 0.0) -> None:
         self.fisher = fisher
-        ridge = max(damping * float(fisher.diagonal().mean()), _MIN_RIDGE)
+        mean_eigenvalue = max(float(fisher.diagonal().mean()), _MIN_RIDGE)
         damped = np.array(fisher.T, np.float32, order="F")
-        damped[np.diag_indices_from(damped)] += ridge
+        damped[np.diag_indices_from(damped)] += (damping + noise) * mean_eigenvalue
         factor = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
         self._inverse_factor: FloatArray = strtri(factor, lower=True, overwrite_c=True)[0]
-        trace = len(fisher) - ridge * float(np.square(self._inverse_factor).sum(dtype=np.float64))
-        self.expected_norm = max(trace, 0) ** 0.5
-        """The root mean square norm of whitened gradients whose second moment is F."""
+        inverse_trace = float(np.vecdot(self._inverse_factor.T, self._inverse_factor.T).sum(dtype=np.float64))
+        self.expected_norm: float = max(len(fisher) - damping * mean_eigenvalue * inverse_trace, 1e-6) ** 0.5
+        """The root mean square norm of whitened, encoded gradients whose second moment is F."""
 
     def whiten_gradients(self, gradients: FloatArray) -> FloatArray:
         """Whiten a vector, or each row of a matrix."""
@@ -32,23 +38,17 @@ class Metric:
         return rows
 
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
-        """Return the real coefficients of a whitened step."""
+        """Return the real coefficients of a whitened step, or of each row of a matrix of steps."""
         return step.astype(np.float32) @ self._inverse_factor
 
-    def whiten_step(self, values: FloatArray) -> FloatArray:
-        """Return the whitened gradient of the divergence at real coefficients `values`."""
-        return self.whiten_gradients(self.fisher @ values.astype(np.float32))
 
-
-def update_fleet_covariance(previous: FloatArray | None, gradients: FloatArray) -> FloatArray:
-    """Blend the covariance of clipped `gradients` into `previous`, over about eight rows per coefficient.
-
-    Normalized advantages make this covariance an estimate of the Fisher matrix on the fleet's own states.
-    """
-    row_count, block_size = gradients.shape
-    centered = gradients[:: 1 + row_count // (8 * block_size)] - gradients.mean(axis=0)
-    covariance = centered.T @ centered / np.float32(len(centered))
-    if previous is None:
-        return covariance
-    weight = min(max(row_count / (8 * block_size), 0.05), 1)
-    return (1 - weight) * previous + weight * covariance
+def update_covariance(previous: FloatArray | None, rows: FloatArray) -> FloatArray:
+    """Blend the covariance of `rows` into `previous`, a running mean over about eight rows per column."""
+    target_count = _ROWS_PER_COEFFICIENT * rows.shape[1]
+    centered = rows[:: 1 + len(rows) // target_count] - rows.mean(axis=0)
+    covariance: FloatArray = centered.T @ centered
+    weight = 1 if previous is None else min(max(len(rows) / target_count, _MIN_COVARIANCE_WEIGHT), 1)
+    covariance *= weight / len(centered)
+    if previous is not None:
+        covariance += (1 - weight) * previous
+    return covariance

@@ -1,118 +1,94 @@
-"""What the learner's own simulator says about the reference policy: states, gradients and divergences."""
-
-from functools import cached_property
+"""Everything that a step needs to know about its reference policy, the parent, before gradients arrive."""
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
-from fleetgrad.learning.advantages import compute_advantages
-from fleetgrad.learning.estimator import compute_weighted_score
-from fleetgrad.learning.trajectories import Trajectories, collect_trajectories, run_episodes
+from fleetgrad.learning.interface import StepContext
+from fleetgrad.learning.metric import Metric
+from fleetgrad.learning.paired_rollouts import PairedRollouts
+from fleetgrad.learning.states import ReferenceStates
 from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.policy.heads import create_head
-from fleetgrad.policy.network import backpropagate, compute_outputs, split_layers
+from fleetgrad.policy.quantizer import get_relative_noise
 
-_PAIRS_PER_MEMBER = 8
-PAIRED_STEP_COUNT = 6144
+INITIAL_DAMPING = 1.0
+DAMPING_STEPS = 5
 
-
-class ReferenceStates:
-    """About `state_count` simulator states under the reference policy, from independent episodes."""
-
-    def __init__(
-        self,
-        basis: BlockBasis,
-        task: Task,
-        parameters: FloatArray,
-        block_index: int,
-        state_count: int,
-        expected_episode_length: float,
-        rng: np.random.Generator,
-    ) -> None:
-        self._basis = basis
-        self._head = create_head(basis.spec)
-        member_indexes = rng.integers(2**31, size=max(8, round(state_count / expected_episode_length)))
-        episodes = collect_trajectories(
-            basis.spec, parameters, task, member_indexes, rng, episode_count=1, population="simulator"
-        )
-        self.mean_episode_length = float(episodes.active.sum(axis=1).mean())
-        steps = tuple(rng.permutation(np.argwhere(episodes.active))[:state_count].T)
-        self._activations = [values[steps] for values in (episodes.observations, *episodes.activations)]
-        self.outputs = self._activations[-1]
-        self._output_factors = self._head.draw_fisher_factors(self.outputs, rng) / len(self.outputs) ** 0.5
-        deltas = backpropagate(split_layers(basis.spec, parameters), self._activations, self._output_factors)
-        self._factors = basis.project_samples(self._activations, deltas, block_index)
-
-    def compute_fisher(self) -> FloatArray:
-        """Return the Fisher matrix of the active block on these states."""
-        return self._factors.T @ self._factors
-
-    def compute_displacement(self, base_outputs: FloatArray) -> FloatArray:
-        """Return the Fisher matrix times the change from a base policy, measured in the outputs.
-
-        The change is exact, so the base may differ in any block and by any distance.
-        """
-        return np.vecdot(self._output_factors, self.outputs - base_outputs) @ self._factors
-
-    def compute_outputs(self, parameters: FloatArray) -> FloatArray:
-        """Return another policy's outputs on these states."""
-        return compute_outputs(self._basis.spec, parameters, self._activations[0])
-
-    def compute_divergence(self, base_outputs: FloatArray, outputs: FloatArray) -> float:
-        return float(self._head.compute_divergences(base_outputs, outputs).mean())
+_STATE_COUNT = 1024
+_MAX_STATE_BATCHES = 4
+_MIN_FISHER_WEIGHT = 0.15
+_OBSOLETE_DIVERGENCE = 0.02
+"""A step of this size replaces the running mean of the Fisher matrix entirely."""
 
 
-class PairedRollouts:
-    """Simulator episodes under the reference policy, which can be repeated under nearby policies.
+class Reference:
+    """`previous` is the reference of the step that produced the parent, if this process computed it.
 
-    A repeat has the same members, episode seeds and exploration noise, so the noise of a difference of
-    gradients shrinks with the step. Each episode also has a twin with other noise, which is its baseline.
+    Raises `FloatingPointError` if the simulator's observations are not finite.
     """
 
     def __init__(
         self,
+        config: LearningConfig,
         basis: BlockBasis,
         task: Task,
-        config: LearningConfig,
-        parameters: FloatArray,
-        block_index: int,
-        episode_length: float,
+        context: StepContext,
+        step_index: int,
+        previous: "Reference | None",
         rng: np.random.Generator,
     ) -> None:
-        self._basis, self._task, self._config = basis, task, config
-        self._parameters, self._block_index = parameters, block_index
-        member_count = 2 * max(1, round(PAIRED_STEP_COUNT / (4 * _PAIRS_PER_MEMBER * episode_length)))
-        self._member_indexes = rng.integers(2**31, size=member_count).repeat(2 * _PAIRS_PER_MEMBER)
-        self._episode_seeds = np.tile(rng.integers(2**31, size=(member_count, _PAIRS_PER_MEMBER)), 2).ravel()
-        self._noise_seed = int(rng.integers(2**63))
+        self._basis, self.context = basis, context
+        self.parameters: FloatArray = self._reconstruct_version(context.parent_version)
+        # Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue.
+        self._damping = config.damping + INITIAL_DAMPING / (1 + step_index / DAMPING_STEPS)
+        self.episode_length: float = previous.episode_length if previous else float(task.horizon)
+        fisher_weight = 1.0
+        if previous and previous.context.block_index == context.block_index:
+            outputs = previous.states.compute_outputs(self.parameters)
+            divergence = previous.states.compute_divergence(previous.states.outputs, outputs)
+            fisher_weight = min(max(divergence / _OBSOLETE_DIVERGENCE, _MIN_FISHER_WEIGHT), 1)
+        batches = []
+        for _ in range(round(_MAX_STATE_BATCHES * fisher_weight)):
+            batches.append(
+                ReferenceStates(
+                    basis, task, self.parameters, context.block_index, _STATE_COUNT, self.episode_length, rng
+                )
+            )
+            self.episode_length = batches[-1].mean_episode_length
+        self.states: ReferenceStates = batches[-1]
+        fisher = np.zeros((basis.spec.block_size,) * 2, np.float32)
+        for states in batches:
+            fisher += states.compute_fisher()
+        fisher *= fisher_weight / len(batches)
+        if previous and fisher_weight < 1:
+            fisher += (1 - fisher_weight) * previous.metric.fisher
+        if not np.isfinite(fisher.trace()):
+            raise FloatingPointError("the Fisher matrix is not finite")
+        self.metric: Metric = self.create_metric(fisher)
 
-    def compute_gradient_differences(self, values: FloatArray) -> FloatArray:
-        """Return two independent estimates of the change of a member's gradient after a step of `values`."""
-        parameters = self._parameters + self._basis.expand(values, self._block_index)
-        return self._compute_gradients(parameters) - self._reference_gradients
+        self.transition: FloatArray | None = None
+        """After a rotation, predicts a whitened gradient in the active block from one in the block before."""
+        if previous and previous.context.block_index != context.block_index:
+            cross = np.mean([s.compute_cross_fisher(previous.context.block_index) for s in batches], axis=0)
+            self.transition = previous.metric.whiten_gradients(self.metric.whiten_gradients(cross).T).T
 
-    @cached_property
-    def _reference_gradients(self) -> FloatArray:
-        return self._compute_gradients(self._parameters)
+        self.rollouts = PairedRollouts(
+            basis, task, config, self.parameters, context.block_index, self.episode_length, rng
+        )
+        self.gradient_scale: float = (self.episode_length * config.episodes_per_gradient) ** 0.5
+        """A whitened gradient over its mean normalized advantage: the square root of its step count."""
+        self._base_outputs = {0: self.states.outputs}
 
-    def _compute_gradients(self, parameters: FloatArray) -> FloatArray:
-        batch = self._task.start_episodes("simulator", self._member_indexes, self._episode_seeds)
-        rng = np.random.default_rng(self._noise_seed)
-        episodes = run_episodes(self._basis.spec, parameters, batch, self._task.horizon, rng)
-        middle = len(self._member_indexes) // 2
-        halves = (episodes.select_episodes(slice(middle)), episodes.select_episodes(slice(middle, None)))
-        return np.stack([self._compute_mean_gradient(parameters, half) for half in halves])
+    def create_metric(self, fisher: FloatArray) -> Metric:
+        return Metric(fisher, self._damping, get_relative_noise(self._basis.spec))
 
-    def _compute_mean_gradient(self, parameters: FloatArray, episodes: Trajectories) -> FloatArray:
-        """Normalize each member's advantages as a controller does, then subtract each episode's twin."""
-        size = 2 * _PAIRS_PER_MEMBER
-        members = [episodes.select_episodes(slice(i, i + size)) for i in range(0, len(episodes.active), size)]
-        advantages = np.array([compute_advantages(member, self._config.discount) for member in members])
-        twins = advantages.reshape(len(members), 2, -1)
-        weights = (twins - twins[:, ::-1]).reshape(episodes.active.shape)
-        # A controller's gradient grows with the square root of its episode count.
-        weights *= (self._config.episodes_per_gradient / size) ** 0.5 / len(members)
-        gradient = compute_weighted_score(self._basis.spec, parameters, episodes, weights)
-        return self._basis.project(gradient, self._block_index)
+    def get_base_outputs(self, lag: int) -> FloatArray:
+        """Return the outputs on `states` of the version `lag` before the parent."""
+        if lag not in self._base_outputs:
+            parameters = self._reconstruct_version(self.context.parent_version - lag)
+            self._base_outputs[lag] = self.states.compute_outputs(parameters)
+        return self._base_outputs[lag]
+
+    def _reconstruct_version(self, version: int) -> FloatArray:
+        return self._basis.reconstruct(self.context.history.get_coefficients(version))

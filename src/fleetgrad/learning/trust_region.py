@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.learning.reference import ReferenceStates
+from fleetgrad.learning.states import ReferenceStates
 
 _MAX_TRIALS = 8
 
@@ -12,15 +12,14 @@ _MAX_TRIALS = 8
 def find_step_scale(
     states: ReferenceStates,
     create_parameters: Callable[[float], FloatArray],
-    base_parameters: FloatArray,
+    base_outputs: FloatArray,
     config: LearningConfig,
 ) -> tuple[float, float]:
     """Return (a scale in [0, 1], the divergence of `create_parameters(scale)` from the reference policy).
 
     The policy stays within `max_step_divergence` of the reference, and within `max_drift_divergence` of
-    `base_parameters` or no further from them than the reference is. A non-finite divergence fails both.
+    `base_outputs` or no further from them than the reference is. A non-finite divergence fails both.
     """
-    base_outputs = states.compute_outputs(base_parameters)
     max_drift = max(config.max_drift_divergence, states.compute_divergence(base_outputs, states.outputs))
     scale = 1.0
     for _ in range(_MAX_TRIALS):

@@ -27,6 +27,12 @@ def get_encoded_size(spec: PolicySpec) -> int:
     return 1 + _get_group_count(spec) + -(-spec.block_size * spec.gradient_bits // 8)
 
 
+def get_relative_noise(spec: PolicySpec) -> float:
+    """Return the error variance over the variance of Gaussian values, whose group bound is about 2.7 sigma."""
+    step = 2 * 2.7 / (2**spec.gradient_bits - 1)
+    return float(step**2 / 12)
+
+
 def is_valid_encoding(spec: PolicySpec, payload: bytes) -> bool:
     return len(payload) == get_encoded_size(spec)
 

@@ -1,0 +1,121 @@
+"""Projection pursuit for the directions along which a group of rows stands apart from the majority."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.learning.rows import ScaledRows
+
+TAIL_START = 1.5
+"""In standard deviations of the majority."""
+
+_GROUP_FRACTIONS = (0.1, 0.2)
+_PURSUIT_ITERATIONS = 8
+_MAX_PURSUIT_ROWS = 4096
+_TEST_COUNT = 6
+_MAX_CORRELATION = 0.8
+
+
+class GroupTests(NamedTuple):
+    """Linear tests, scaled so that the majority's scores have a mean of zero and a variance of one."""
+
+    directions: FloatArray
+    """With shape (tests, width). A row's scores are directions @ row - centers."""
+    centers: FloatArray
+    scores: FloatArray
+    """Of the rows that the tests were fitted on, with shape (tests, rows)."""
+
+
+def compute_tail_influences(scores: FloatArray) -> FloatArray:
+    """Return how far the part of the scores above TAIL_START moves their mean. It is 0.03 for a Gaussian."""
+    influences: FloatArray = np.maximum(scores - TAIL_START, 0).mean(axis=-1)
+    return influences
+
+
+def find_group_tests(
+    rows: ScaledRows,
+    component_count: int,
+    rng: np.random.Generator,
+    *,
+    power_iterations: int,
+    refinements: int,
+) -> GroupTests:
+    """Return the distinct tests with the largest tail influence, in descending order of it.
+
+    The search runs in the span of the top principal directions. Each refinement adds the mean rows of the
+    groups found so far to that span. A power iteration or a refinement takes two passes over `rows`.
+    """
+    coordinates: FloatArray = rng.standard_normal((component_count, len(rows)), np.float32)
+    for _ in range(power_iterations):
+        directions = rows.combine_rows(np.linalg.qr(_center(coordinates).T)[0].T)
+        coordinates = rows.project_rows(directions)
+    sample = rng.permutation(len(rows))[:_MAX_PURSUIT_ROWS]
+    combinations, centers = _pursue_groups(coordinates[:, sample], None)
+    for _ in range(refinements):
+        scores = combinations @ coordinates
+        memberships = _center(scores >= np.quantile(scores, 1 - max(_GROUP_FRACTIONS), axis=1, keepdims=True))
+        group_directions = rows.combine_rows(memberships / np.linalg.norm(memberships[0]).clip(1))
+        directions = np.vstack([directions[:component_count], group_directions])
+        coordinates = np.vstack([coordinates[:component_count], rows.project_rows(group_directions)])
+        combinations, centers = _pursue_groups(coordinates[:, sample], scores[:, sample])
+    scores = combinations @ coordinates - centers[:, None]
+    return GroupTests(combinations.astype(np.float32) @ directions, centers, scores)
+
+
+def _center(values: FloatArray) -> FloatArray:
+    centered: FloatArray = values - values.mean(axis=1, keepdims=True)
+    return centered
+
+
+def _pursue_groups(
+    coordinates: FloatArray, initial_scores: FloatArray | None
+) -> tuple[FloatArray, FloatArray]:
+    """Return the combinations of `coordinates`, and their centers, that define the best tests.
+
+    In whitened coordinates, a test turns repeatedly towards the mean of the rows that score highest on it.
+    That mean is 1.4 for the top fifth of a Gaussian and 2 for a separate group, whatever the direction.
+    """
+    centered = _center(coordinates.astype(np.float64))
+    variances, axes = np.linalg.eigh(centered @ centered.T / centered.shape[1])
+    whitening = axes.T / np.sqrt(np.maximum(variances, max(1e-8 * variances[-1], 1e-200)))[:, None]
+    whitened = (whitening @ centered).astype(np.float32)
+    starts = np.vstack([whitened, -whitened]) if initial_scores is None else initial_scores
+    tests = []
+    for fraction in _GROUP_FRACTIONS:
+        scores, boundary = starts, int((1 - fraction) * whitened.shape[1])
+        for _ in range(_PURSUIT_ITERATIONS):
+            is_member = scores >= np.partition(scores, boundary, axis=1)[:, boundary, None]
+            means = is_member.astype(np.float32) @ whitened.T
+            means /= np.linalg.norm(means, axis=1, keepdims=True) + 1e-30
+            scores = means @ whitened
+        tests.append(means)
+    units = np.vstack(tests)
+    scores = units @ whitened
+    centers, scales = _estimate_majority(scores)
+    order = np.argsort(-compute_tail_influences((scores - centers[:, None]) / scales[:, None]))
+    selected: list[int] = []
+    for index in order:
+        if len(selected) < _TEST_COUNT and not (units[selected] @ units[index] > _MAX_CORRELATION).any():
+            selected.append(index)
+    combinations = units[selected] @ whitening / scales[selected, None]
+    return combinations, combinations @ coordinates.mean(axis=1) + (centers / scales)[selected]
+
+
+def _estimate_majority(scores: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the center and the standard deviation of the majority in each row of unit-variance `scores`.
+
+    They start from the shortest interval that holds 60% of the scores, which spans 1.683 standard deviations
+    of a Gaussian. A Gaussian cut off at two standard deviations keeps 0.88 of its standard deviation.
+    """
+    ordered = np.sort(scores, axis=1)
+    count = int(0.6 * scores.shape[1])
+    widths = ordered[:, count:] - ordered[:, :-count]
+    starts = widths.argmin(axis=1, keepdims=True)
+    width = np.take_along_axis(widths, starts, axis=1)
+    centers, scales = np.take_along_axis(ordered, starts, axis=1) + width / 2, width / 1.683 + 1e-3
+    for _ in range(2):
+        is_inside = np.abs(scores - centers) <= 2 * scales
+        centers = scores.mean(axis=1, keepdims=True, where=is_inside)
+        scales = scores.std(axis=1, keepdims=True, where=is_inside) / 0.88 + 1e-3
+    return centers[:, 0], scales[:, 0]

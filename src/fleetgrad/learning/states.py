@@ -1,0 +1,63 @@
+"""States from the learner's own simulator, on which it measures Fisher matrices and divergences."""
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.task import Task
+from fleetgrad.learning.trajectories import collect_trajectories
+from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.heads import create_head
+from fleetgrad.policy.network import backpropagate, compute_outputs, split_layers
+
+
+class ReferenceStates:
+    """About `state_count` simulator states under the reference policy, from independent episodes."""
+
+    def __init__(
+        self,
+        basis: BlockBasis,
+        task: Task,
+        parameters: FloatArray,
+        block_index: int,
+        state_count: int,
+        expected_episode_length: float,
+        rng: np.random.Generator,
+    ) -> None:
+        self._basis = basis
+        self._head = create_head(basis.spec)
+        member_indexes = rng.integers(2**31, size=max(8, round(state_count / expected_episode_length)))
+        episodes = collect_trajectories(
+            basis.spec, parameters, task, member_indexes, rng, episode_count=1, population="simulator"
+        )
+        self.mean_episode_length = float(episodes.active.sum(axis=1).mean())
+        steps = tuple(rng.permutation(np.argwhere(episodes.active))[:state_count].T)
+        self._activations = [values[steps] for values in (episodes.observations, *episodes.activations)]
+        self.outputs = self._activations[-1]
+        self._output_factors = self._head.draw_fisher_factors(self.outputs, rng) / len(self.outputs) ** 0.5
+        self._deltas = backpropagate(
+            split_layers(basis.spec, parameters), self._activations, self._output_factors
+        )
+        self._factors = basis.project_samples(self._activations, self._deltas, block_index)
+
+    def compute_fisher(self) -> FloatArray:
+        """Return the Fisher matrix of the active block on these states."""
+        return self._factors.T @ self._factors
+
+    def compute_cross_fisher(self, block_index: int) -> FloatArray:
+        """Return the part of the Fisher matrix with rows in `block_index` and columns in the active block."""
+        return self._basis.project_samples(self._activations, self._deltas, block_index).T @ self._factors
+
+    def compute_displacement(self, base_outputs: FloatArray) -> FloatArray:
+        """Return the Fisher matrix times the change from a base policy, measured in the outputs.
+
+        The change is exact, so the base may differ in any block and by any distance.
+        """
+        shifts: FloatArray = np.vecdot(self._output_factors, self.outputs - base_outputs)
+        return shifts @ self._factors
+
+    def compute_outputs(self, parameters: FloatArray) -> FloatArray:
+        """Return another policy's outputs on these states."""
+        return compute_outputs(self._basis.spec, parameters, self._activations[0])
+
+    def compute_divergence(self, base_outputs: FloatArray, outputs: FloatArray) -> float:
+        return abs(float(self._head.compute_divergences(base_outputs, outputs).mean()))  # may round below 0
