@@ -15,6 +15,7 @@ from typer.testing import CliRunner
 from fleetgrad.cli.cluster import application
 from fleetgrad.config.replica import ClusterLayout, load_endpoints, load_replica_config
 from fleetgrad.errors import InputError
+from fleetgrad.server.cluster import addresses
 from fleetgrad.server.cluster.launcher import find_supervisor, list_config_paths
 from fleetgrad.server.cluster.tls import CERTIFICATE_FILE, load_server_private_key
 from tests.cluster.harness import read_archive
@@ -122,3 +123,10 @@ def test_up_status_and_down(tmp_path):
     assert status["has_quorum"]
     assert [replica["name"] for replica in status["replicas"]] == stopped_replicas == list(config_paths)
     assert not any(map(find_supervisor, config_paths.values()))
+
+
+def test_local_ports_avoid_the_ephemeral_range(tmp_path, monkeypatch):
+    range_path = tmp_path / "ip_local_port_range"
+    range_path.write_text("10001\t63000\n")
+    monkeypatch.setattr(addresses, "_EPHEMERAL_RANGE_PATH", range_path)
+    assert addresses.plan_addresses()[0].agent_udp_port > 63_000

@@ -375,3 +375,12 @@ def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archiv
         lambda: "restore the cluster from this archive" in get_log_path(cluster.config_paths[A]).read_text()
     )
     assert read_archive(cluster.configs[A]) == cluster.committed
+
+
+@pytest.mark.fault
+def test_hung_member_is_restarted_under_its_identity(cluster):
+    member_id = cluster.get_member_id(B)
+    cluster.signal_process(B, "etcd", signal.SIGSTOP)
+    cluster.wait_for_report(B, lambda report: report.processes["etcd"].start_count == 2)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) == member_id

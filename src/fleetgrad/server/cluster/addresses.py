@@ -6,6 +6,7 @@ import random
 import re
 import socket
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from fleetgrad.config.replica import MAX_GATEWAY_WORKER_COUNT, REPLICA_COUNTS, ReplicaAddress
 from fleetgrad.errors import FleetgradError, InputError
@@ -16,7 +17,8 @@ LOOPBACK_HOST = "127.0.0.1"
 _FIXED_PORT_COUNT = 7
 _PORTS_PER_REPLICA = 40
 _LOCAL_BLOCK_SIZE = _PORTS_PER_REPLICA * max(REPLICA_COUNTS) + 1
-_LOCAL_PORTS = range(16_384, 32_768 - _LOCAL_BLOCK_SIZE, _LOCAL_BLOCK_SIZE)  # below Linux's ephemeral range
+_LOCAL_PORTS = range(10_000, 65_536 - _LOCAL_BLOCK_SIZE, _LOCAL_BLOCK_SIZE)
+_EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _HOST_NAME = re.compile(r"[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?")
 
 
@@ -88,7 +90,10 @@ def _check_ports_free(ports: range) -> None:
 @contextlib.contextmanager
 def reserve_local_ports() -> Iterator[int]:
     """Yield the base of a free block of loopback ports. No other call gets that block meanwhile."""
-    for reservation_port in random.SystemRandom().sample(_LOCAL_PORTS, len(_LOCAL_PORTS)):
+    first_port, last_port = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
+    # An outgoing connection could take a port in the ephemeral range while its replica restarts.
+    blocks = [port for port in _LOCAL_PORTS if port + _LOCAL_BLOCK_SIZE <= first_port or port > last_port]
+    for reservation_port in random.SystemRandom().sample(blocks, len(blocks)):
         with socket.socket() as reservation:
             try:
                 reservation.bind((LOOPBACK_HOST, reservation_port))
@@ -97,7 +102,10 @@ def reserve_local_ports() -> Iterator[int]:
                 continue
             yield reservation_port + 1
             return
-    raise FleetgradError(f"no {_LOCAL_BLOCK_SIZE} consecutive loopback ports are free in {_LOCAL_PORTS}")
+    raise FleetgradError(
+        f"no {_LOCAL_BLOCK_SIZE} consecutive loopback ports are free outside the ephemeral range "
+        f"{first_port}-{last_port}; pass --base-port"
+    )
 
 
 def plan_addresses(
@@ -114,6 +122,5 @@ def plan_addresses(
         return assign_addresses(hosts, DEFAULT_BASE_PORT if base_port is None else base_port, worker_count)
     if replica_count not in (None, *REPLICA_COUNTS):
         raise InputError(f"replicas={replica_count} must be 3 or 5")
-    with reserve_local_ports() as free_port:
-        local_hosts = [LOOPBACK_HOST] * (replica_count or 3)
-        return assign_addresses(local_hosts, free_port if base_port is None else base_port, worker_count)
+    with reserve_local_ports() if base_port is None else contextlib.nullcontext(base_port) as first_port:
+        return assign_addresses([LOOPBACK_HOST] * (replica_count or 3), first_port, worker_count)

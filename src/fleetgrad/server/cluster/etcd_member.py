@@ -31,6 +31,7 @@ from fleetgrad.server.cluster.recovery import (
     merge_progress,
 )
 from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport, ReplicaState, fetch_replica_reports
+from fleetgrad.storage.commit_log import CommitLog
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
 from fleetgrad.storage.etcd_wal import WalReader
 
@@ -39,6 +40,7 @@ _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
 _CRASH_WINDOW_SECONDS = 300.0
 _MAX_CRASH_COUNT = 2
+_STALL_TIMEOUT_SECONDS = 15.0
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +67,8 @@ class EtcdMember:
         self._wal = WalReader(config.etcd_path)
         self._marker_save_time = -float("inf")
         self._crash_times: list[float] = []
+        self._stall_start_time: float | None = None
+        self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
         self._catch_up_index = 0
         self._is_identity_adopted = False
         self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
@@ -101,9 +105,14 @@ class EtcdMember:
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )
+        was_running = self._process.is_running
         await self._update_marker(peers)
+        await self._stop_if_stalled(peers)
         if not self._process.is_running:
-            return ReplicaState.WAITING, await self._start_if_safe(peers)
+            # A decision needs a position that was read after the exit.
+            return ReplicaState.WAITING, "etcd was stopped" if was_running else await self._start_if_safe(
+                peers
+            )
         if status is None or not status.leader:
             return ReplicaState.NO_QUORUM, ""
         detail = await self._complete_catch_up(status, peers)
@@ -133,8 +142,7 @@ class EtcdMember:
         marker = replace(marker, defect=marker.defect or defect)
         self.report = replace(self.report, marker=marker)
         if marker.defect and self._process.is_running:
-            await self._process.stop()
-            self._mark_stopped()
+            await self._stop_process()
         is_due = time.monotonic() - self._marker_save_time >= _MARKER_INTERVAL_SECONDS
         if marker != saved and (is_due or is_disk_replaced or marker.defect != saved.defect):
             # Without a newer marker the old one stays valid. etcd starts only after a successful save.
@@ -147,13 +155,33 @@ class EtcdMember:
         A cause that all replicas share, such as a broken etcd release, must not discredit all disks.
         """
         self._crash_times = [t for t in self._crash_times if time.monotonic() - t < _CRASH_WINDOW_SECONDS]
-        if sum(peer.has_quorum for peer in peers) < self._config.majority_count:
+        if not self._has_quorum_among(peers):
             return ""
         if len(self._crash_times) >= _MAX_CRASH_COUNT and not self._process.is_running:
             return "" if find_missing_resource(self._config) else "etcd exits repeatedly"
         if self.report.archive and self.report.archive.corrupt_read_time > self._process.start_time:
             return "etcd's database fails a checksum"
         return ""
+
+    def _has_quorum_among(self, peers: Sequence[ReplicaReport]) -> bool:
+        return sum(peer.has_quorum for peer in peers) >= self._config.majority_count
+
+    async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
+        """Restart a member that stays out of the others' quorum. The timeout doubles, for a slow transfer."""
+        if self.report.has_quorum:
+            self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
+        if self.report.etcd_role is not EtcdRole.DISCONNECTED or not self._has_quorum_among(peers):
+            self._stall_start_time = None
+        elif self._stall_start_time is None:
+            self._stall_start_time = time.monotonic()
+        elif time.monotonic() - self._stall_start_time > self._stall_timeout_seconds:
+            logger.warning("etcd has not reached the others' quorum for %.0f s", self._stall_timeout_seconds)
+            self._stall_timeout_seconds *= 2
+            await self._stop_process()
+
+    async def _stop_process(self) -> None:
+        await self._process.stop()
+        self._mark_stopped()
 
     async def _save_marker(self, marker: Marker) -> None:
         await asyncio.to_thread(self._markers.save_marker, marker)
@@ -217,9 +245,24 @@ class EtcdMember:
         """Promote a non-voter that has caught up. Return what is still missing, or an empty string."""
         if gap := find_archive_gap(self.report, peers):
             return gap
+        if loss := await self._find_lost_entries(peers):
+            return loss
         if self.report.position is None or self.report.position.commit_index < self._catch_up_index:
             return f"replicating the log up to commit_index={self._catch_up_index}"
         while not self._is_identity_adopted:
             etcd = self._connect_to_quorum(peers)
             self._is_identity_adopted = await adopt_identity(etcd, self._config, status.header.member_id)
         return "becoming a voter" if status.is_learner else ""
+
+    async def _find_lost_entries(self, peers: Sequence[ReplicaReport]) -> str:
+        """An archive holds only committed entries, so a log that ends before it has lost some."""
+        if self._is_identity_adopted or self.report.archive is None:
+            return ""
+        archived_index = self.report.archive.head_index
+        head_index = await CommitLog(self._connect_to_quorum(peers)).confirm_head()
+        if archived_index <= head_index:
+            return ""
+        return (
+            f"the log ends at head_index={head_index}, but this archive has head_index={archived_index}; "
+            "restore the cluster from this archive (docs/recovery.md)"
+        )

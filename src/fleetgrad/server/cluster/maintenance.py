@@ -35,20 +35,6 @@ async def _trim_log(config: ReplicaConfig, archiver: Archiver) -> None:
         await archiver.log.trim_entries(trim_index)
 
 
-async def _report_lost_entries(archiver: Archiver) -> None:
-    """An archive holds only committed entries, so a log that ends before it has lost some."""
-    archived_index = archiver.status.head_index
-    if archived_index <= (await archiver.log.read_bounds()).head_index:
-        return
-    if archived_index > (head_index := await archiver.log.confirm_head()):
-        logger.critical(
-            "the log ends at head_index=%d, but this archive has head_index=%d; "
-            "restore the cluster from this archive (docs/recovery.md)",
-            head_index,
-            archived_index,
-        )
-
-
 async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
     """The etcd leader's replica trims and compacts for all. Each replica defragments its own file."""
     etcd = archiver.log.etcd
@@ -69,6 +55,5 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
                 if status.errors and status.db_size < _ALARM_CLEARING_BYTES:
                     for member_id in await etcd.list_space_alarms():
                         await etcd.clear_space_alarm(member_id)
-            await _report_lost_entries(archiver)
         except EtcdError as error:
             logger.debug("etcd maintenance is postponed: %s", error)
