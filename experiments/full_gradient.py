@@ -3,11 +3,13 @@
 It measures what training one block at a time loses and, with `--population simulator`, what the server's
 simulator achieves without the fleet. journal/fedpg-br-baseline.md has the results.
 
-    python experiments/full_gradient.py scenarios/murrow.toml --damping 0.1 --set seed=1
+    python experiments/full_gradient.py scenarios/murrow.toml --damping 1 --set seed=1
 """
 
 import argparse
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -26,6 +28,7 @@ from fleetgrad.simulation.statistics import FleetStatistics
 
 FISHER_EPISODE_COUNT = 128
 FISHER_DECAY = 0.8
+THREAD_COUNT = 3
 
 
 class KroneckerFisher:
@@ -54,6 +57,12 @@ class KroneckerFisher:
         return direction
 
 
+def sum_gradients(scenario, task, spec, parameters, population, members, rng):
+    episode_count, discount = scenario.learning.episodes_per_gradient, scenario.learning.discount
+    options = {"episode_count": episode_count, "discount": discount, "population": population}
+    return sum(estimate_full_gradients(spec, parameters, task, members, rng, **options))
+
+
 def train_policy(arguments):
     start_time = time.monotonic()
     scenario = load_scenario(arguments.scenario, arguments.set)
@@ -63,18 +72,12 @@ def train_policy(arguments):
     fisher, recorder = KroneckerFisher(spec, arguments.damping), RunRecorder(scenario, task, spec)
     recorder.record_policy(0.0, 0, parameters)
     round_seconds, gradient_count = scenario.coordinator.round_seconds, scenario.coordinator.target_round_size
-    for version in range(1, round(scenario.hours * 3600 / round_seconds) + 1):
+    round_count = max(round(scenario.hours * 3600 / round_seconds), 1)
+    for version in range(1, round_count + 1):
         members = rng.integers(scenario.fleet.enrolled_count, size=gradient_count)
-        gradients = estimate_full_gradients(
-            spec,
-            parameters,
-            task,
-            members,
-            rng,
-            episode_count=scenario.learning.episodes_per_gradient,
-            discount=scenario.learning.discount,
-            population=arguments.population,
-        )
+        sum_part = partial(sum_gradients, scenario, task, spec, parameters, arguments.population)
+        with ThreadPoolExecutor(THREAD_COUNT) as executor:
+            gradients = executor.map(sum_part, np.array_split(members, THREAD_COUNT), rng.spawn(THREAD_COUNT))
         members = rng.integers(2**31, size=FISHER_EPISODE_COUNT)
         episodes = collect_trajectories(
             spec, parameters, task, members, rng, episode_count=1, population="simulator"
@@ -92,7 +95,7 @@ def train_policy(arguments):
             measured = create_head(spec).compute_divergences(outputs, new_outputs).mean()
             direction *= np.sqrt(divergence / measured)
         parameters = parameters + direction
-        if recorder.is_due(version):
+        if recorder.is_due(version) or version == round_count:
             recorder.record_policy(version * round_seconds, version, parameters)
     return recorder.create_report(FleetStatistics(), [], time.monotonic() - start_time)
 
@@ -104,5 +107,5 @@ if __name__ == "__main__":
     parser.add_argument("--population", choices=["fleet", "simulator"], default="fleet")
     parser.add_argument("--divergence", type=float, default=0.4, help="The KL divergence of the first step.")
     parser.add_argument("--decay-hours", type=float, default=0.08, help="When the step has half its length.")
-    parser.add_argument("--damping", type=float, default=0.3, help="A share of the mean eigenvalue.")
+    parser.add_argument("--damping", type=float, default=1.0, help="A share of the mean eigenvalue.")
     print(msgspec.json.encode(train_policy(parser.parse_args())).decode())

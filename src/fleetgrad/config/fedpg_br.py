@@ -25,29 +25,29 @@ class FedPgBrConfig(Section, frozen=True):
     round trips fit an iteration (journal/fedpg-br-baseline.md).
     """
 
-    sigma: Annotated[float, Meta(gt=0)] = 125.0
+    sigma: Annotated[float, Meta(gt=0)] = 85.0
     """The assumed bound on the distance of a gradient estimate from the true gradient."""
     failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.6
     """The paper's delta."""
-    max_adversary_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.4
+    max_adversary_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.2
     """The paper's alpha. Rule 2 applies if rule 1 refuses a larger share."""
 
     optimizer: Literal["adam", "ascent"] = "adam"
     """The reference code's Adam, or the paper's plain ascent."""
-    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 6.0
+    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 5.0
     fan_in_exponent: Annotated[float, Meta(ge=0, le=4)] = 2.0
     """Each layer's learning rate is divided by its input count to this power. The paper has 0."""
     decay_hours: Annotated[float, Meta(gt=0)] = 0.5
     """The learning rate is divided by 1 + fleet hours / decay_hours. The paper has inf."""
     momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     """Adam's beta 1."""
-    second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.999
+    second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.9
     """Adam's beta 2."""
     mean_step_count: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
     """The mean of the geometric number of inner steps: 1 + B / b in the reference code.
 
-    At 1 there is no corrective step. Larger values were slower on the building task, and are faster on
-    CartPole, where the simulator is exact and the fleet small (journal/fedpg-br-baseline.md).
+    At 1 there is no corrective step. Larger values were slower on the building task at every learning rate
+    tried (journal/fedpg-br-baseline.md); raise it to reproduce the paper.
     """
     server_episode_count: Annotated[int, Meta(ge=2, le=100_000)] = 128
     """The paper's b: episodes on the server's simulator per inner step."""
