@@ -40,13 +40,12 @@ class Identity:
 
 
 def _create_identity(
-    name: str, issuer: Identity | None, extensions: Sequence[x509.ExtensionType]
+    common_name: str, issuer: Identity | None, extensions: Sequence[x509.ExtensionType]
 ) -> Identity:
     """Create a key and its certificate. Without `issuer`, the result is a self-signed authority."""
     private_key = ec.generate_private_key(ec.SECP256R1())
     signing_key = issuer.private_key if issuer else private_key
-    # etcd logs a warning for each request from a certificate with a common name.
-    subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, name)])
+    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
     builder = (
         x509.CertificateBuilder()
         .subject_name(subject)
@@ -73,7 +72,7 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def create_authority(name: str) -> Identity:
+def create_authority(common_name: str) -> Identity:
     key_usage = x509.KeyUsage(
         digital_signature=False,
         content_commitment=False,
@@ -85,7 +84,7 @@ def create_authority(name: str) -> Identity:
         encipher_only=False,
         decipher_only=False,
     )
-    return _create_identity(name, None, [key_usage])
+    return _create_identity(common_name, None, [key_usage])
 
 
 def issue_replica_identity(authority: Identity, name: str, host: str) -> Identity:

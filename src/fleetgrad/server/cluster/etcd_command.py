@@ -44,7 +44,7 @@ def build_etcd_command(
         # The private authority identifies a peer. Its source address may be translated.
         "experimental-peer-skip-client-san-verification": "true",
         "logger": "zap",
-        "log-level": "warn",
+        "log-level": "error",  # At "warn", etcd logs a line for every request to its JSON gateway.
     }
     for prefix in ("", "peer-"):
         options[f"{prefix}client-cert-auth"] = "true"
