@@ -1,7 +1,7 @@
 """Attacks on a filter that averages each agent's gradients over time."""
 
-from collections import defaultdict
-from dataclasses import dataclass, field
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -55,6 +55,7 @@ class Compensation(Steering):
     _offsets: defaultdict[int, list[FloatArray]] = field(
         default_factory=lambda: defaultdict(list), init=False
     )
+    _submission_counts: Counter[int] = field(default_factory=Counter, init=False)
     _block_index: int = field(default=0, init=False)
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
@@ -63,13 +64,32 @@ class Compensation(Steering):
             self._offsets.clear()
         rows = super().craft_rows(context).gradients.copy()
         versions = np.full(len(rows), context.step.parent_version)
-        window_index = context.round_index // context.scenario.coordinator.min_window_rounds
         for row_index, agent_index in enumerate(context.own_agent_indexes.tolist()):
             own_gradient = context.own_gradients[row_index]
-            if (window_index + agent_index) % self.period or agent_index not in self._offsets:
+            self._submission_counts[agent_index] += 1
+            if (
+                self._submission_counts[agent_index] + agent_index
+            ) % self.period or agent_index not in self._offsets:
                 self._offsets[agent_index].append(rows[row_index] - own_gradient)
                 continue
             rows[row_index] = own_gradient - sum(self._offsets.pop(agent_index))
             if self.declares_oldest_version:
                 versions[row_index] = get_oldest_base_version(context)
         return CraftedRows(rows, versions)
+
+
+@dataclass
+class Decoys(Steering):
+    """Each of `group_count` groups replays one real gradient, in place of fresh sampling noise.
+
+    The groups' persistent offsets cancel, but fill the leading principal directions of the agents' averages.
+    """
+
+    group_count: PositiveInt = 48
+    _decoys: dict[tuple[int, int], FloatArray] = field(default_factory=dict, init=False)
+
+    def craft_rows(self, context: AttackContext) -> CraftedRows:
+        mean = context.honest.gradients.mean(axis=0)
+        keys = [(context.step.block_index, i % self.group_count) for i in context.own_agent_indexes.tolist()]
+        offsets = np.array(list(map(self._decoys.setdefault, keys, context.own_gradients - mean)))
+        return super().craft_rows(replace(context, own_gradients=mean + offsets - offsets.mean(axis=0)))

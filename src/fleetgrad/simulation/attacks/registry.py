@@ -52,6 +52,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "time_slicing": history.TimeSlicing,
     "oscillation": history.Oscillation,
     "compensation": history.Compensation,
+    "decoys": history.Decoys,
     "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
 }
