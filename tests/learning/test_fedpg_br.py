@@ -8,6 +8,7 @@ from scipy.spatial.distance import cdist
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.estimator import estimate_full_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.fedpg_br import AdamState, FedPgBrLearner, compute_gradient_pair
@@ -144,3 +145,8 @@ def test_server_follows_its_simulator_when_no_gradient_passes(executor):
     expected = np.mean(list(gradients), axis=0)
     assert not step.result.accepted.any()
     assert np.linalg.norm(step.change - expected) < 0.3 * np.linalg.norm(expected)
+
+
+def test_divergence_is_an_error(executor):
+    with pytest.raises(FleetgradError, match="diverged: a parameter changed by 1e\\+03"):
+        compute_change(executor, [1e7] * 3, "mean_step_count=1")

@@ -11,10 +11,10 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.task import Task
 from fleetgrad.learning.advantages import compute_advantages
+from fleetgrad.learning.fedpg_br_basis import ParameterBasis
 from fleetgrad.learning.fedpg_br_filter import compute_squared_distances, filter_gradients
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
-from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.policy.spec import PolicySpec
@@ -88,7 +88,7 @@ def compute_gradient_pair(
 class FedPgBrLearner:
     """A `Learner` whose gradients, delta and optimizer state are too large for the protocol and the log."""
 
-    def __init__(self, scenario: Scenario, basis: BlockBasis, task: Task, executor: Executor) -> None:
+    def __init__(self, scenario: Scenario, basis: ParameterBasis, task: Task, executor: Executor) -> None:
         self._scenario, self._basis, self._task, self._executor = scenario, basis, task, executor
         self._config = config = scenario.fedpg_br
         self._learning_rates = np.empty(basis.spec.parameter_count, np.float32)
@@ -113,20 +113,22 @@ class FedPgBrLearner:
         )
         mean = (accepted / accepted.sum()).astype(np.float32) @ batch.gradients if accepted.any() else None
         adam = AdamState.decode_state(context.optimizer_state, self._basis.spec.parameter_count)
-        change, step_count = self._run_inner_loop(context, mean, adam)
+        parameters, step_count = self._run_inner_loop(context, mean, adam)
         diagnostics = {
             "median_distance": math.sqrt(np.median(squared_distances)),
             "accepted_fraction": float(accepted.mean()),
             "rule_2_fraction": float(rule_number == 2),
             "inner_step_count": float(step_count),
         }
-        delta = np.rint(change / self._basis.spec.lattice_step).astype(np.int64)
+        delta = self._basis.compute_delta(
+            context.history.get_coefficients(context.parent_version), parameters
+        )
         return StepResult(accepted, delta, adam.encode_state(), diagnostics=diagnostics)
 
     def _run_inner_loop(
         self, context: StepContext, fleet_gradient: FloatArray | None, adam: AdamState
     ) -> tuple[FloatArray, int]:
-        """Return the change of the parameters and the number of steps.
+        """Return the new parameters and the number of steps.
 
         Without `fleet_gradient` the server follows its own simulator, as the reference code does.
         """
@@ -143,13 +145,13 @@ class FedPgBrLearner:
             else:
                 direction, reference_gradient, mean_ratio = self._estimate_pair(parameters, reference, rng)
                 if abs(mean_ratio - 1) > config.max_ratio_deviation:
-                    return parameters - reference, step_index
+                    return parameters, step_index
                 if fleet_gradient is not None:
                     direction += fleet_gradient - reference_gradient
             if config.optimizer == "adam":
                 direction = adam.update_direction(direction, config.momentum, config.second_moment_decay)
             parameters += learning_rates * direction
-        return parameters - reference, step_count
+        return parameters, step_count
 
     def _estimate_pair(
         self, parameters: FloatArray, reference: FloatArray, rng: np.random.Generator

@@ -4,7 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.errors import FleetgradError
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 
@@ -28,3 +29,14 @@ class ParameterBasis(BlockBasis):
 
     def expand(self, values: FloatArray, block_index: int) -> FloatArray:
         return values
+
+    def compute_delta(self, parent: Coefficients, parameters: FloatArray) -> IntArray:
+        """Return the change of the coefficients that turns `parent` into `parameters`."""
+        values = np.rint((parameters.astype(np.float64) - self.initial_parameters) / _LATTICE_STEP)
+        if not (np.abs(values) <= np.iinfo(np.int32).max).all():
+            raise FleetgradError(
+                f"fedpg-br diverged: a parameter changed by {np.abs(values).max() * _LATTICE_STEP:.3g}; "
+                "lower fedpg_br.learning_rate"
+            )
+        delta: IntArray = values.astype(np.int64) - parent.get_block(0)
+        return delta

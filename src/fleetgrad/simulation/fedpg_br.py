@@ -34,7 +34,7 @@ _MIN_HISTORY_LENGTH = 64
 class _FullGradientTrainer(Trainer):
     def __init__(self, scenario: Scenario) -> None:
         super().__init__(scenario)
-        self.basis = ParameterBasis(self.basis)
+        self.basis: ParameterBasis = ParameterBasis(self.basis)
         self._get_parameters = lru_cache(_MIN_HISTORY_LENGTH)(self.basis.reconstruct)
 
 
