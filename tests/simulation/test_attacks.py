@@ -199,6 +199,31 @@ def test_sleeper_is_honest_until_its_time(context):
     assert not np.allclose(craft_rows("sleeper", context).gradients, context.own_gradients)
 
 
+def test_compensation_cancels_the_offsets_that_a_colluder_has_sent(context):
+    (attack,) = create_attacks(FleetConfig(attack="compensation", attack_options={"period": 4}))
+    offsets = np.array([attack.craft_rows(context).gradients - context.own_gradients for _ in range(4)])
+    is_complete = context.own_agent_indexes % 4 == 0
+    assert np.abs(offsets.sum(axis=0)[is_complete]).max() < 1e-4 * np.abs(offsets[:, is_complete]).max()
+
+
+def test_time_slicing_attacks_with_one_colluder_in_each_turn_count(context):
+    crafted = craft_rows("time_slicing", context, turn_count=3, turn_rounds=4, abstains_between_turns=True)
+    is_changed = (crafted.gradients != context.own_gradients).any(axis=1)
+    assert is_changed.sum() == ADVERSARY_COUNT // 3
+    assert np.array_equal(crafted.submission_counts, is_changed)
+
+
+def test_oscillation_reverses_its_offsets(context):
+    offsets = [
+        craft_rows(
+            "oscillation", replace(context, fleet_seconds=30 * index), goal="reverse", half_period_rounds=1
+        ).gradients
+        - context.own_gradients
+        for index in (10, 11)
+    ]
+    assert np.abs(sum(offsets)).max() < 1e-4 * np.abs(offsets[0]).max()
+
+
 def test_on_off_abstains_and_then_submits(context):
     assert not craft_rows("on_off", replace(context, fleet_seconds=30)).submission_counts.any()
     assert craft_rows("on_off", replace(context, fleet_seconds=20 * 30)).submission_counts is None

@@ -13,12 +13,15 @@ from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
 from fleetgrad.simulation.report import Report
 
 _COLORS = {DEFAULT_VARIANT: "#0072B2", "unfiltered": "#D55E00", HONEST: "#009E73", "reference": "#7F7F7F"}
-_LOWEST_DRAWN_GAIN = -0.25
+_LOWEST_DRAWN_GAIN = -0.5
+_GOAL_GAIN = 0.95
 
 
-def _create_figure(width: float, height: float, column_count: int = 1) -> tuple[Figure, list[Axes]]:
+def _create_figure(
+    width: float, height: float, width_ratios: tuple[float, ...] = (1,)
+) -> tuple[Figure, list[Axes]]:
     figure = Figure((width, height), dpi=130, layout="constrained")
-    all_axes = list(figure.subplots(1, column_count, squeeze=False)[0])
+    all_axes = list(figure.subplots(1, len(width_ratios), squeeze=False, width_ratios=width_ratios)[0])
     for axes in all_axes:
         axes.spines[["top", "right"]].set_visible(False)
     return figure, all_axes
@@ -48,28 +51,30 @@ def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, atta
         axes.axhline(value, color=_COLORS["reference"], linestyle=":", linewidth=1)
         axes.text(honest.fleet_hours, value, name, color=_COLORS["reference"], ha="right", va="top")
     gain = abs(honest.final_return - honest.thermostat_return)
-    axes.set_ylim(honest.thermostat_return - 0.8 * gain, honest.final_return + 0.1 * gain)
+    axes.set_ylim(
+        honest.thermostat_return - 0.4 * gain,
+        max(honest.final_return, *honest.baseline_returns.values()) + 0.1 * gain,
+    )
     axes.set(xlabel="Fleet hours", ylabel="Return on held-out episodes")
     axes.legend(loc="lower right", framealpha=0.9)
 
 
-def _draw_gains(axes: Axes, results: list[CaseResult], attacks: list[str]) -> None:
-    for variant, marker in ((DEFAULT_VARIANT, "o"), ("unfiltered", "x")):
-        cases = [result for result in results if result.variant == variant and result.attack in attacks]
-        gains = [min(result.retained_gains) for result in cases]
-        indexes = [attacks.index(result.attack) for result in cases]
-        drawn_gains = np.maximum(gains, _LOWEST_DRAWN_GAIN)
-        axes.scatter(drawn_gains, indexes, s=18, marker=marker, color=_COLORS[variant], label=variant)
-        for gain, index in zip(gains, indexes, strict=True):
-            if gain < _LOWEST_DRAWN_GAIN:
-                axes.text(_LOWEST_DRAWN_GAIN + 0.03, index, f"{gain:.1f}", fontsize=7, va="center")
-    axes.axvline(0, color=_COLORS["reference"], linestyle=":", linewidth=1)
-    axes.axvline(0.95, color=_COLORS["reference"], linestyle="--", linewidth=1)
-    axes.set_yticks(range(len(attacks)), attacks, fontsize=8)
-    axes.set_ylim(len(attacks), -1)
-    axes.grid(axis="y", alpha=0.2)
-    axes.set_xlabel("Retained gain, worst seed (0: thermostat, dashed: 0.95)")
-    axes.legend(loc="lower center")
+def _draw_gains(axes: Axes, results: list[CaseResult], attacks: list[str], variant: str) -> None:
+    """Draw one point per seed. A point beyond the axis is drawn at its end, with its value."""
+    for result in results:
+        if result.variant == variant and result.attack in attacks:
+            index, gains = attacks.index(result.attack), result.retained_gains
+            drawn_gains = np.maximum(gains, _LOWEST_DRAWN_GAIN)
+            axes.scatter(drawn_gains, [index] * len(gains), s=14, color=_COLORS[variant], alpha=0.8, lw=0)
+            if min(gains) < _LOWEST_DRAWN_GAIN:
+                axes.text(_LOWEST_DRAWN_GAIN + 0.06, index, f"{min(gains):.1f}", fontsize=7, va="center")
+    axes.axvline(_GOAL_GAIN, color=_COLORS["reference"], linestyle="--", linewidth=1)
+    axes.set_yticks(
+        range(len(attacks)), attacks if variant == DEFAULT_VARIANT else [""] * len(attacks), size=8
+    )
+    axes.set_ylim(len(attacks) - 0.3, -0.7)
+    axes.grid(axis="y", alpha=0.25)
+    axes.set_xlabel(f"Retained gain (dashed: {_GOAL_GAIN})")
 
 
 def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
@@ -95,11 +100,12 @@ def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
 def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], directory: Path) -> None:
     attacked = sorted((r for r in results if r.attack != HONEST), key=lambda r: min(r.retained_gains))
     if attacks := [result.attack for result in attacked if result.variant == DEFAULT_VARIANT]:
-        figure, (learning_axes, gain_axes) = _create_figure(11.5, 5.4, 2)
+        figure, (learning_axes, *gain_axes) = _create_figure(12, 6, (2.2, 1, 1))
         _draw_learning(learning_axes, reports, DEFAULT_VARIANT, attacks[0])
         learning_axes.set_title("Learning under the worst attack")
-        _draw_gains(gain_axes, results, attacks)
-        gain_axes.set_title("Every attack")
+        for axes, variant in zip(gain_axes, (DEFAULT_VARIANT, "unfiltered"), strict=True):
+            _draw_gains(axes, results, attacks, variant)
+            axes.set_title(f"Every attack: {variant}")
         figure.savefig(directory / "retained-gain.png")
     if long_result := next((result for result in attacked if result.variant == "24_hours"), None):
         figure, (axes,) = _create_figure(7, 4)
