@@ -9,6 +9,15 @@ import pytest
 pytestmark = [pytest.mark.fault, pytest.mark.timeout(3600)]
 
 
+def assert_campaign_passes(directory, *arguments):
+    command = [sys.executable, "-m", "fleetgrad.simulation.faults.live", directory / "campaign", *arguments]
+    result = subprocess.run([*command, "--agent-count", "300"], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr + result.stdout
+    check = json.loads(result.stdout)["check"]
+    assert check["violation_count"] == 0
+    assert [result["promise"] for result in check["promises"] if result["checked_count"] == 0] == []
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize(
     "prefix",
@@ -26,10 +35,9 @@ pytestmark = [pytest.mark.fault, pytest.mark.timeout(3600)]
     ],
 )
 def test_cluster_keeps_every_promise_and_recovers(tmp_path, prefix, replica_count):
-    command = [sys.executable, "-m", "fleetgrad.simulation.faults.live", tmp_path / "campaign", prefix]
-    command += ["--replica-count", str(replica_count), "--agent-count", "300"]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr + result.stdout
-    check = json.loads(result.stdout)["check"]
-    assert check["violation_count"] == 0
-    assert [result["promise"] for result in check["promises"] if result["checked_count"] == 0] == []
+    assert_campaign_passes(tmp_path, prefix, "--replica-count", str(replica_count))
+
+
+def test_damaged_etcd_database_neither_answers_nor_spreads_to_a_rejoining_replica(tmp_path):
+    """Most random damage is harmless or obvious, and the rest shows only in a later fault."""
+    assert_campaign_passes(tmp_path, "disk/corrupt_etcd_database", "disk/empty", "--fault-count", "30")

@@ -23,6 +23,7 @@ from fleetgrad.simulation.faults.live.testbed import (
     create_load_scenario,
     open_testbed,
 )
+from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.history.findings import CheckReport
 
 _RETAINED_ENTRY_COUNT = 4
@@ -79,7 +80,10 @@ def _inject_fault(injector: Injector, fault_name: str) -> float:
         cluster.wait_until_ready(timeout_seconds=PROGRESS_TIMEOUT_SECONDS)
     except FleetgradError as error:
         states = {name: f"{r.state} {r.detail}" for name, r in cluster.fetch_reports().items()}
-        raise FleetgradError(f"fault={fault_name}: {error}; replica states: {states}") from error
+        violations = check_history([injector.testbed.history_directory]).list_examples()
+        raise FleetgradError(
+            f"fault={fault_name}: {error}; replica states: {states}; violations so far: {violations}"
+        ) from error
     recovery_seconds = time.monotonic() - end_time
     logger.info("recovered in %.1f s at version=%d", recovery_seconds, injector.testbed.served_version)
     return recovery_seconds
