@@ -91,7 +91,7 @@ def test_plugins_replace_the_link_and_availability_models(monkeypatch):
         ("fleet.link_options={loss_probability=2}", "loss_probability=2"),
         ("fleet.link_options={jitter='high'}", "jitter"),
         ("learning.algorithm=sgd", "sgd"),
-        ("policy.hidden_sizes=[3000, 3000]", "fit a datagram"),
+        ("policy.hidden_sizes=[200, 200]", "fit a datagram"),
     ],
 )
 def test_invalid_scenario_gets_a_clear_error(override, expected_message):

@@ -77,6 +77,11 @@ PendingJob = tuple[Member, GradientRequest, float]
 Transmit = Callable[[Member, Transmission, float], None]
 
 
+def create_gradient_job(pending_job: PendingJob) -> GradientJob:
+    member, request, _ = pending_job
+    return GradientJob(member.index, request.policy.version, request.block_indexes)
+
+
 class Shard(AgentListener):
     def __init__(
         self,
@@ -138,10 +143,7 @@ class Shard(AgentListener):
 
     def compute_jobs(self, pending_jobs: Sequence[PendingJob]) -> list[GradientJob]:
         """Run the members' episodes. It touches no agent, so it may run in another thread."""
-        jobs = [
-            GradientJob(m.index, request.policy.version, request.block_indexes)
-            for m, request, _ in pending_jobs
-        ]
+        jobs = list(map(create_gradient_job, pending_jobs))
         policies = [self.trainer.intern_policy(request.policy) for _, request, _ in pending_jobs]
         self.trainer.compute_gradients(jobs, policies, self.rng)
         return jobs

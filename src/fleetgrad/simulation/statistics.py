@@ -45,7 +45,7 @@ class FleetStatistics:
     @classmethod
     def combine(cls, parts: Iterable["FleetStatistics"]) -> "FleetStatistics":
         total = cls()
-        for part in parts:
+        for part in sorted(parts, key=lambda part: part.online_seconds):  # a fixed order of rounding
             total.byte_count += part.byte_count
             total.request_count += part.request_count
             total.online_seconds += part.online_seconds

@@ -1,26 +1,25 @@
 """A scenario in seeded virtual time, with the real agents, gateways, round logic and archive.
 
 Within a round nothing is committed, so agents do not affect each other. Each worker process therefore runs
-its shards and its own gateway through the whole round, and the processes meet only when the round closes.
-The shards are fixed by the scenario, so the result does not depend on the number of workers.
+its shards against its own gateway, and the processes meet only to share out gradients and to close the round.
+Shards and batches are fixed by the scenario, so the result does not depend on the number of workers.
 """
 
 import hashlib
+import itertools
 import math
 import tempfile
 import time
-from functools import partial
 from itertools import chain
 from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD, Transmission
+from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Enrolment
-from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import (
@@ -36,77 +35,16 @@ from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.simulation.gradients import GradientJob, Trainer
 from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 from fleetgrad.simulation.report import RunRecorder
-from fleetgrad.simulation.shard import Member, PendingJob, Provisioning, Shard
+from fleetgrad.simulation.shard import Provisioning
 from fleetgrad.simulation.statistics import FleetStatistics
+from fleetgrad.simulation.virtual_worker import JobBatch, VirtualWorker, WorkerState
 from fleetgrad.simulation.workers import WorkerPool
 from fleetgrad.storage.archive import Archive
 
-_ONLINE_AGENTS_PER_SHARD = 100
+_JOBS_PER_BATCH = 4
+_ONLINE_AGENTS_PER_SHARD = 50
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
-
-
-class _Worker:
-    """Some shards and the gateway that serves them."""
-
-    def __init__(
-        self,
-        scenario: Scenario,
-        provisioning: Provisioning,
-        server_private_key: bytes,
-        archive_path: Path,
-        member_ranges: list[range],
-    ) -> None:
-        trainer = Trainer(scenario)
-        self._compute_seconds = provisioning.compute_seconds
-        self._archive = Archive(archive_path, read_only=True)
-        self._gateway = Gateway(self._archive, server_private_key)
-        self._shards = [
-            Shard(trainer, provisioning, members, partial(self._exchange, shard_index))
-            for shard_index, members in enumerate(member_ranges)
-        ]
-        self._adversary_jobs: list[tuple[Shard, PendingJob]] = []
-
-    def _exchange(self, shard_index: int, member: Member, transmission: Transmission, now: float) -> None:
-        def send(datagrams: list[bytes]) -> None:
-            for datagram in datagrams:
-                self._shards[shard_index].send_to_member(member, datagram, now)
-
-        self._gateway.receive(transmission.datagram, member.host, send, now)
-        self._gateway.answer(self._gateway.take_unconfirmed(), now)
-
-    def _list_candidates(self) -> list[Candidate]:
-        return self._gateway.list_candidates(self._archive.state.slot_span, self._archive.state.active_block)
-
-    def run_round(self, open_time: float, close_time: float) -> tuple[list[Candidate], list[GradientJob]]:
-        """Return the round's candidates, and the jobs of the adversaries, who have not submitted yet."""
-        self._archive.refresh()
-        self._gateway.round_close_time = close_time
-        self._gateway.advance(open_time)
-        adversary_jobs = []
-        for shard in self._shards:
-            shard.run_until(close_time)
-            while pending_jobs := shard.take_jobs():
-                for pending_job, job in zip(pending_jobs, shard.compute_jobs(pending_jobs), strict=True):
-                    member, _, request_time = pending_job
-                    if member.is_adversary:
-                        self._adversary_jobs.append((shard, pending_job))
-                        adversary_jobs.append(job)
-                    else:
-                        shard.submit_job(pending_job, job, request_time + self._compute_seconds)
-                shard.run_until(close_time)
-        return self._list_candidates(), adversary_jobs
-
-    def submit_crafted(self, jobs: list[GradientJob], close_time: float) -> list[Candidate]:
-        for (shard, pending_job), job in zip(self._adversary_jobs, jobs, strict=True):
-            shard.submit_job(pending_job, job, close_time)
-        self._adversary_jobs = []
-        for shard in self._shards:
-            shard.run_until(close_time)
-        return self._list_candidates()
-
-    def get_statistics(self, now: float) -> list[FleetStatistics]:
-        return [shard.get_statistics(now) for shard in self._shards]
 
 
 def _create_archive(path: Path, trainer: Trainer, provisioning: Provisioning) -> Archive:
@@ -119,23 +57,65 @@ def _create_archive(path: Path, trainer: Trainer, provisioning: Provisioning) ->
     return archive
 
 
-def _collect_candidates(
-    pool: WorkerPool, archive: Archive, trainer: Trainer, learner: Learner, close_time: float
-) -> list[Candidate]:
-    """Wait for the honest submissions, show them to the attacks, and add what the adversaries then send."""
-    candidate_lists, job_lists = zip(*pool.wait_for_results(), strict=True)
-    jobs = sorted(chain(*job_lists), key=lambda job: job.member_index)
-    if jobs:
-        # Members are enrolled in order, and agent indexes start at 1.
-        honest_candidates = [
-            c for c in chain(*candidate_lists) if not trainer.is_adversary(c.agent_index - 1)
+class _Fleet:
+    """Runs the workers through one round at a time."""
+
+    def __init__(self, pool: WorkerPool, archive: Archive, trainer: Trainer, learner: Learner) -> None:
+        self._pool, self._archive, self._trainer, self._learner = pool, archive, trainer, learner
+        self._final_states: list[WorkerState] = []
+
+    def run_round(self, open_time: float, close_time: float) -> list[Candidate]:
+        """Let the honest agents submit, show their rows to the attacks, and let the adversaries submit."""
+        archive, trainer = self._archive, self._trainer
+        self._pool.start_call("open_round", open_time, close_time)
+        states: list[WorkerState] = self._pool.wait_for_results()
+        for state, previous_state in zip(states, self._final_states, strict=False):
+            state.new_jobs.update(previous_state.new_jobs)  # requested at the last instant of the last round
+        crafted_jobs: list[dict[int, GradientJob]] = [{} for _ in states]
+        for pass_index in itertools.count():
+            jobs = [job for state in states for job in state.new_jobs.values()]
+            if not jobs:
+                break
+            self._compute_jobs(jobs, pass_index)
+            for held_jobs, state in zip(crafted_jobs, states, strict=True):
+                for number in [
+                    n for n, job in state.new_jobs.items() if trainer.is_adversary(job.member_index)
+                ]:
+                    held_jobs[number] = state.new_jobs.pop(number)
+            states = self._submit_jobs([state.new_jobs for state in states])
+        if jobs := sorted(chain(*map(dict.values, crafted_jobs)), key=lambda job: job.member_index):
+            # Members are enrolled in order, and agent indexes start at 1.
+            candidates = [
+                c for s in states for c in s.candidates if not trainer.is_adversary(c.agent_index - 1)
+            ]
+            honest = create_gradient_batch(archive.state.spec, select_candidates(archive, candidates))
+            rng = np.random.default_rng([trainer.scenario.seed, archive.state.round_index, 1])
+            trainer.craft_gradients(
+                jobs, create_step_context(archive), honest, lambda: self._learner, close_time, rng
+            )
+            states = self._submit_jobs(crafted_jobs)
+        self._final_states = states
+        return [candidate for state in states for candidate in state.candidates]
+
+    def _submit_jobs(self, jobs_by_worker: list[dict[int, GradientJob]]) -> list[WorkerState]:
+        self._pool.start_calls("submit_jobs", [(jobs,) for jobs in jobs_by_worker])
+        return self._pool.wait_for_results()
+
+    def _compute_jobs(self, jobs: list[GradientJob], pass_index: int) -> None:
+        """Deal batches of equal versions to all workers evenly, whichever worker's members they belong to."""
+        jobs = sorted(jobs, key=lambda job: (job.base_version, job.member_index))
+        seed = (self._trainer.scenario.seed, self._archive.state.round_index, 2, pass_index)
+        batches = [
+            JobBatch((*seed, start), jobs[start : start + _JOBS_PER_BATCH])
+            for start in range(0, len(jobs), _JOBS_PER_BATCH)
         ]
-        honest = create_gradient_batch(archive.state.spec, select_candidates(archive, honest_candidates))
-        rng = np.random.default_rng([trainer.scenario.seed, archive.state.round_index, 1])
-        trainer.craft_gradients(jobs, create_step_context(archive), honest, lambda: learner, close_time, rng)
-        pool.start_calls("submit_crafted", [(job_list, close_time) for job_list in job_lists])
-        return list(chain(*pool.wait_for_results()))
-    return list(chain(*candidate_lists))
+        shares = [batches[index :: self._pool.worker_count] for index in range(self._pool.worker_count)]
+        self._pool.start_calls("compute_batches", [(share,) for share in shares])
+        if pass_index == 0:
+            self._learner.prepare_step(create_step_context(self._archive))
+        for batch, computed in zip(chain(*shares), chain(*self._pool.wait_for_results()), strict=True):
+            for job, computed_job in zip(batch.jobs, computed.jobs, strict=True):
+                job.gradients = computed_job.gradients
 
 
 def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: ProgressCallback) -> RunResult:
@@ -167,13 +147,11 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             (scenario, provisioning, server_private_key, path, member_ranges[index::worker_count])
             for index in range(worker_count)
         ]
-        with WorkerPool(_Worker, argument_lists) as pool:
+        with WorkerPool(VirtualWorker, argument_lists) as pool:
+            fleet = _Fleet(pool, archive, trainer, learner)
             for closed_count in range(1, round_count + 1):
                 close_time = closed_count * round_seconds
-                pool.start_call("run_round", close_time - round_seconds, close_time)
-                learner.prepare_step(create_step_context(archive))
-                candidates = _collect_candidates(pool, archive, trainer, learner, close_time)
-                body = close_round(archive, learner, candidates)
+                body = close_round(archive, learner, fleet.run_round(close_time - round_seconds, close_time))
                 archive.append_entries([create_entry(archive.state, body, close_time)])
                 version = archive.state.version
                 if recorder.is_due(closed_count) or closed_count == round_count:

@@ -53,6 +53,7 @@ class WorkerPool:
 
     def __init__(self, factory: Callable[..., object], argument_lists: Sequence[tuple[Any, ...]]) -> None:
         context = multiprocessing.get_context("spawn")
+        self.worker_count = len(argument_lists)
         self._connections, self._processes = [], []
         for _ in argument_lists:
             connection, worker_connection = context.Pipe()
