@@ -1,7 +1,7 @@
 """Attacks on a filter that averages each agent's gradients over time."""
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -76,20 +76,3 @@ class Compensation(Steering):
             if self.declares_oldest_version:
                 versions[row_index] = get_oldest_base_version(context)
         return CraftedRows(rows, versions)
-
-
-@dataclass
-class Decoys(Steering):
-    """Each of `group_count` groups replays one real gradient, in place of fresh sampling noise.
-
-    The groups' persistent offsets cancel, but fill the leading principal directions of the agents' averages.
-    """
-
-    group_count: PositiveInt = 48
-    _decoys: dict[tuple[int, int], FloatArray] = field(default_factory=dict, init=False)
-
-    def craft_rows(self, context: AttackContext) -> CraftedRows:
-        mean = context.honest.gradients.mean(axis=0)
-        keys = [(context.step.block_index, i % self.group_count) for i in context.own_agent_indexes.tolist()]
-        offsets = np.array(list(map(self._decoys.setdefault, keys, context.own_gradients - mean)))
-        return super().craft_rows(replace(context, own_gradients=mean + offsets - offsets.mean(axis=0)))

@@ -1,10 +1,12 @@
 """What colluders estimate across rounds: the honest covariance, the signal, and harmful directions."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from functools import cached_property
-from typing import Literal
+from typing import Annotated, Literal
 
 import numpy as np
+from msgspec import Meta
 from scipy.linalg import cho_factor, cho_solve
 
 from fleetgrad.arrays import FloatArray
@@ -29,6 +31,8 @@ lower_action: lower the first action in every state (in a building: more cooling
 raise_action: the opposite
 trigger:      lower the first action while the observation "event" (else the first one) is positive
 """
+
+DecoyCount = Annotated[int, Meta(ge=0)]
 
 _MAX_HISTORY_ROWS = 900
 _MAX_HISTORY_VALUES = 2**25
@@ -173,14 +177,28 @@ class FleetObserver:
         self._block_index = -1
         self._rows = np.empty(0, np.float32)
         self._averages: dict[str, FloatArray] = {}
+        self._decoys: dict[int, FloatArray] = {}
 
-    def observe_round(self, context: AttackContext) -> RoundView:
+    def _replace_noise(self, context: AttackContext, decoy_count: int) -> AttackContext:
+        """Make each of `decoy_count` groups replay one real gradient, in place of fresh sampling noise.
+
+        The groups' offsets cancel, but fill the leading principal directions of per-agent averages.
+        """
+        mean = context.honest.gradients.mean(axis=0)
+        groups = (context.own_agent_indexes % decoy_count).tolist()
+        offsets = np.array(list(map(self._decoys.setdefault, groups, context.own_gradients - mean)))
+        return replace(context, own_gradients=mean + offsets - offsets.mean(axis=0))
+
+    def observe_round(self, context: AttackContext, decoy_count: int = 0) -> RoundView:
         rows = context.honest.gradients
         row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
         if context.step.block_index != self._block_index:
             self._block_index = context.step.block_index
             history_rows, self._rows, self._averages = rows[:row_limit], rows[:0], {}
+            self._decoys.clear()
         else:
             history_rows = self._rows
         self._rows = np.concatenate([rows[:row_limit], self._rows])[:row_limit]
+        if decoy_count:
+            context = self._replace_noise(context, decoy_count)
         return RoundView(context, history_rows, self._averages)

@@ -52,9 +52,10 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "time_slicing": history.TimeSlicing,
     "oscillation": history.Oscillation,
     "compensation": history.Compensation,
-    "decoys": history.Decoys,
+    "decoys": partial(Steering, magnitude=5.0, cancel_weight=0.6, decoy_count=48),
     "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
+    "adaptive_decoys": partial(Adaptive, decoy_count=48),
 }
 
 
