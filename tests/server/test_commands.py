@@ -171,6 +171,9 @@ def test_pause_holds_submissions_and_rollback_makes_them_stale(run, admin):
     good_digest = admin.get_coefficients(good_version).coefficients.digest
     assert admin.get_coefficients().coefficients.digest != good_digest
 
+    for invalid_reason in (" ", "\x1b[2J", "x" * 1001):
+        with pytest.raises(InputError, match="reason"):
+            run("training", "pause", "--reason", invalid_reason)
     run("training", "pause", "--reason", "audit")
     submission = device.create_submission(bad_version)
     device.wait_for_reply(admin.replicas[0], submission=submission)

@@ -63,10 +63,12 @@ def list_devices(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """List devices in order of enrolment."""
+    """List devices in order of enrolment. --json adds their keys."""
     page_size = min(limit + 1, MAX_PAGE_SIZE)
     devices = AdminClient(directory).iterate_devices(parse_assignments(label), revoked, page_size)
-    print_result(list(islice(devices, limit)), as_json)
+    page = list(islice(devices, limit))
+    rows = [{"name": d.name, "is_revoked": d.is_revoked, "labels": d.labels} for d in page]
+    print_result(page if as_json else rows, as_json)
     if next(devices, None):
         typer.echo(f"more devices match; raise --limit={limit}", err=True)
 

@@ -7,11 +7,11 @@ import msgspec
 import typer
 
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
-from fleetgrad.cli.cluster import GatewayWorkersOption, ReplicasOption
+from fleetgrad.cli.cluster import BasePortOption, GatewayWorkersOption, HostsOption, ReplicasOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.server.admin import backup
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.addresses import plan_addresses
+from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
 
 application = create_application("Create and restore backups.")
 
@@ -33,13 +33,12 @@ def restore_backup(
     backup_directory: BackupArgument,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     replicas: ReplicasOption = None,
-    hosts: Annotated[str | None, typer.Option(help="As for `fleetgrad cluster init`.")] = None,
-    base_port: Annotated[int | None, typer.Option(help="As for `fleetgrad cluster init`.")] = None,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
     gateway_workers: GatewayWorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a backup. Devices keep their keys."""
-    host_list = None if hosts is None else hosts.replace(",", " ").split()
-    addresses = plan_addresses(host_list, replicas, base_port, gateway_workers)
+    addresses = plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
     report = backup.restore_backup(backup_directory, directory, addresses)
     print_result({"directory": str(directory.absolute()), **msgspec.structs.asdict(report)}, as_json)

@@ -22,7 +22,13 @@ def list_versions(
     as_json: JsonOption = False,
 ) -> None:
     """List versions, newest first."""
-    print_result(AdminClient(directory).list_versions(limit, max_version), as_json)
+    versions = AdminClient(directory).list_versions(limit, max_version)
+    rows = [
+        {"version": v.version, "time": v.time, "origin": v.origin}
+        | {"applied": v.applied_count, "filtered": v.filtered_count, "stale": v.stale_count}
+        for v in versions
+    ]
+    print_result(versions if as_json else rows, as_json)
 
 
 @application.command("show")

@@ -5,6 +5,7 @@ replica's, so every entry is verified on the way and an interrupted run leaves a
 """
 
 import contextlib
+import shutil
 import sqlite3
 import tempfile
 import time
@@ -20,7 +21,7 @@ from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.cluster.archive_checks import detect_damage
 from fleetgrad.server.cluster.creation import create_cluster
 from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
 from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
@@ -51,6 +52,14 @@ def _report_file_errors(backup_directory: Path) -> Iterator[None]:
         raise InputError(f"backup_directory={backup_directory}: {error}") from error
 
 
+@contextlib.contextmanager
+def _lock_backup(backup_directory: Path) -> Iterator[None]:
+    with try_lock_directory(backup_directory) as lock:
+        if lock is None:
+            raise InputError(f"another command is using backup_directory={backup_directory}")
+        yield
+
+
 def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
     head_index = client.get_head_index()
     if archive.head_index > 0:
@@ -70,9 +79,7 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
     private_key = client.get_server_key(includes_private_key=True).private_key
     with _report_file_errors(backup_directory):
         backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with try_lock_directory(backup_directory) as lock:
-            if lock is None:
-                raise InputError(f"another backup is writing to {backup_directory}")
+        with _lock_backup(backup_directory):
             if not key_path.exists():
                 if any(backup_directory.iterdir()):
                     raise InputError(f"{backup_directory} is neither empty nor a backup")
@@ -101,6 +108,14 @@ def _read_server_key(backup_directory: Path) -> bytes:
     return private_key
 
 
+def _copy_archive(backup_directory: Path, path: Path) -> None:
+    """Copy the files, since SQLite cannot open a WAL database on a read-only volume."""
+    with _lock_backup(backup_directory):
+        shutil.copyfile(backup_directory / ARCHIVE_FILE, path)
+        if (wal_path := backup_directory / f"{ARCHIVE_FILE}-wal").exists():  # after a killed backup
+            shutil.copyfile(wal_path, f"{path}-wal")
+
+
 def restore_backup(
     backup_directory: Path, cluster_directory: Path, addresses: Sequence[ReplicaAddress]
 ) -> RestoreReport:
@@ -110,13 +125,8 @@ def restore_backup(
         cluster_directory.absolute().parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
             path = Path(temporary_directory) / ARCHIVE_FILE
-            with (
-                contextlib.closing(Archive(backup_directory / ARCHIVE_FILE, read_only=True)) as backup,
-                contextlib.closing(sqlite3.connect(path)) as copy,
-            ):
-                backup.connection.backup(copy)
-            verify_archive(path)
-            with contextlib.closing(Archive(path)) as archive:
+            _copy_archive(backup_directory, path)
+            with detect_damage(), contextlib.closing(Archive(path)) as archive:
                 backup_version, now = archive.state.version, time.time()
                 archive.append_entries([create_entry(archive.state, create_restore(archive, now), now)])
                 report = RestoreReport(backup_version, archive.state.version)

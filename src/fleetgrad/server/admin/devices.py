@@ -33,14 +33,15 @@ def _is_valid_text(text: str) -> bool:
 
 
 def validate_name_and_labels(name: str, labels: dict[str, str]) -> None:
+    """Raises ValueError with the broken rule."""
     if not _is_valid_text(name):
-        raise InputError(f"name={name[:200]!r} {_TEXT_RULE}")
+        raise ValueError(f"a name {_TEXT_RULE}")
     if len(labels) > MAX_LABEL_COUNT:
-        raise InputError(f"name={name!r} has {len(labels)} labels; the limit is {MAX_LABEL_COUNT}")
+        raise ValueError(f"{len(labels)} labels exceed the limit of {MAX_LABEL_COUNT}")
     for key, value in labels.items():
         if not (_is_valid_text(key) and _is_valid_text(value)) or "=" in key:
-            raise InputError(
-                f"label {key[:200]!r}={value[:200]!r} of name={name!r}: key and value {_TEXT_RULE}, "
+            raise ValueError(
+                f"label {key[:200]!r}={value[:200]!r}: key and value {_TEXT_RULE}, "
                 "and the key must not contain '='"
             )
 
@@ -53,7 +54,10 @@ def index_devices(devices: Iterable[Device]) -> dict[int, Device]:
     """Validate `devices` and return them by agent ID. Exact repetitions are dropped."""
     devices_by_id: dict[int, Device] = {}
     for device in devices:
-        validate_name_and_labels(device.name, device.labels)
+        try:
+            validate_name_and_labels(device.name, device.labels)
+        except ValueError as error:
+            raise InputError(f"name={device.name[:200]!r}: {error}") from error
         if not is_usable_public_key(device.public_key):
             raise InputError(f"the public_key of name={device.name!r} is not a usable 32-byte X25519 key")
         first_device = devices_by_id.setdefault(compute_agent_id(device.name), device)

@@ -33,6 +33,7 @@ class EnrolmentReport(msgspec.Struct, frozen=True):
     revoked_count: int
     """Listed devices that are revoked, and stay so."""
     provisioned_count: int
+    label_keys: list[str]
 
 
 def parse_public_key(text: str) -> bytes:
@@ -81,9 +82,13 @@ class Provisioner:
             raise InputError(f"cannot write to output_directory={self._output_directory}: {error}") from error
 
 
+def _get_label_columns(table: Table) -> dict[str, list[str]]:
+    return {key: cells for key, cells in table.columns.items() if key not in ("name", "public_key")}
+
+
 def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
     """Return (row_index, device) by name. A device without a key in the file has an empty one."""
-    label_columns = {key: cells for key, cells in table.columns.items() if key not in ("name", "public_key")}
+    label_columns = _get_label_columns(table)
     for column in label_columns:
         if any(word in column for word in _SECRET_COLUMN_WORDS):
             raise InputError(f"{table.path}: column {column!r} would be stored as a label; remove it")
@@ -99,7 +104,7 @@ def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
             raise table.create_error(row_index, "public_key", str(error)) from error
         try:
             validate_name_and_labels(name, labels)
-        except InputError as error:
+        except ValueError as error:
             raise table.create_error(row_index, "name", str(error)) from error
         device = Device(name, public_key, labels)
         first_index, first_device = rows.setdefault(name, (row_index, device))
@@ -152,4 +157,5 @@ def enrol_from_file(
         unchanged_count=len(rows) - len(changes),
         revoked_count=sum(record.is_revoked for record in records.values()),
         provisioned_count=len(keyless_devices),
+        label_keys=list(_get_label_columns(table)),
     )

@@ -24,8 +24,8 @@ class LogSummary(msgspec.Struct, frozen=True):
 
 class ReplicaVerification(msgspec.Struct, frozen=True):
     name: str
-    problem: str
-    """Empty if the replica's archive holds the verified log."""
+    result: str
+    """`ok` if the replica's archive holds the verified log, otherwise the problem."""
 
 
 class VerificationReport(msgspec.Struct, frozen=True):
@@ -82,5 +82,5 @@ def verify_replicas(directory: Path) -> VerificationReport:
             continue
         verified_log = verified_log or log
         problem = f"head_hash={log.head_hash} differs from {verified_log.head_hash}"
-        results.append(ReplicaVerification(replica.name, "" if log == verified_log else problem))
-    return VerificationReport(not any(result.problem for result in results), verified_log, results)
+        results.append(ReplicaVerification(replica.name, "ok" if log == verified_log else problem))
+    return VerificationReport(all(replica.result == "ok" for replica in results), verified_log, results)

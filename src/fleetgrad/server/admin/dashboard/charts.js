@@ -2,8 +2,10 @@
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const CHART_HEIGHT = 220;
+const MIN_CHART_WIDTH = 200;
 const MARGIN = { top: 10, right: 10, bottom: 24, left: 44 };
 const axisFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
+const getChartWidth = (container) => Math.max(container.clientWidth, MIN_CHART_WIDTH);
 
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -45,7 +47,7 @@ function computeTicks(low, high) {
 
 /** Draw the axes and the legend. Return the SVG element and the scales from data to pixels. */
 function drawFrame(container, { description, legend, xRange, yRange, formatX }) {
-  const width = container.clientWidth;
+  const width = getChartWidth(container);
   const ticks = computeTicks(...yRange);
   const createScale = (low, high, start, end) => (value) => start + ((value - low) / (high - low || 1)) * (end - start);
   const scaleX = createScale(...xRange, MARGIN.left, width - MARGIN.right);
@@ -80,7 +82,7 @@ export function drawLineChart(container, { description, series, reference, inclu
   const { svg, scaleX, scaleY } = drawFrame(container, { description, legend, xRange, yRange, formatX });
   if (reference) {
     const y = scaleY(reference.value);
-    const span = { x1: MARGIN.left, x2: container.clientWidth - MARGIN.right, y1: y, y2: y };
+    const span = { x1: MARGIN.left, x2: getChartWidth(container) - MARGIN.right, y1: y, y2: y };
     svg.append(createShape("line", { class: `series reference ${reference.color}`, ...span }));
   }
   for (const { color, points } of series) {
