@@ -9,7 +9,7 @@ import time
 
 from fleetgrad.coordinator.entries import OperatorPause, decode_entry, hash_entry
 from fleetgrad.coordinator.state import apply_entry, create_entry
-from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session, open_commit_log
+from fleetgrad.server.cluster.connections import create_etcd_client, create_session, open_commit_log
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.server.cluster.markers import MarkerStore
 from fleetgrad.storage.archive import Archive
@@ -102,7 +102,7 @@ class StorageCluster(LocalCluster):
     def list_members(self, name):
         async def fetch():
             async with create_session(self.configs[name]) as session:
-                return await create_local_etcd_client(self.configs[name], session).list_members()
+                return await create_etcd_client(self.configs[name].address, session).list_members()
 
         return asyncio.run(fetch())
 

@@ -13,7 +13,8 @@ from fleetgrad.server.cluster.archiver_client import ArchiveStatus
 from fleetgrad.server.cluster.maintenance import compute_trim_index
 from fleetgrad.server.cluster.markers import Marker, MarkerStore, Progress
 from fleetgrad.server.cluster.recovery import Action, decide_start
-from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport
+from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole, ReplicaReport
+from fleetgrad.server.cluster.verification import judge_database
 from fleetgrad.storage.etcd_wal import LogPosition
 
 ARCHIVE = ArchiveStatus(head_index=100, head_hash=b"hash", trim_index=50)
@@ -79,6 +80,25 @@ def test_suspect_disks_are_not_reinstated_below_a_recorded_commit():
     decision = decide_start(reports[2], reports[:2], 3)
     assert decision.action is Action.WAIT
     assert "commit_index=11" in decision.reason
+
+
+UNVERIFIED, VERIFIED, DAMAGED = DatabaseState.UNVERIFIED, DatabaseState.VERIFIED, DatabaseState.DAMAGED
+
+
+@pytest.mark.parametrize(
+    ("state", "comparisons", "majority_count", "expected"),
+    [
+        (UNVERIFIED, [(UNVERIFIED, True)], 2, VERIFIED),
+        (UNVERIFIED, [(VERIFIED, True)], 3, UNVERIFIED),
+        (UNVERIFIED, [(UNVERIFIED, False)], 2, UNVERIFIED),
+        (UNVERIFIED, [(VERIFIED, False)], 2, DAMAGED),
+        (UNVERIFIED, [(VERIFIED, False), (UNVERIFIED, True)], 2, VERIFIED),
+        (VERIFIED, [(VERIFIED, False)], 2, VERIFIED),
+        (VERIFIED, [(VERIFIED, False), (VERIFIED, False)], 2, DAMAGED),
+    ],
+)
+def test_database_is_believed_only_with_a_majority(state, comparisons, majority_count, expected):
+    assert judge_database(state, comparisons, majority_count) is expected
 
 
 DISKS = st.tuples(st.none() | st.tuples(st.integers(1, 3), st.integers(5, 9)), st.booleans())

@@ -1,6 +1,7 @@
 """No committed entry is lost or rewritten, whatever disk a replica returns with."""
 
 import asyncio
+import os
 import random
 import re
 import shutil
@@ -16,7 +17,7 @@ from fleetgrad.server.cluster.creation import move_replica
 from fleetgrad.server.cluster.etcd_command import build_etcd_command
 from fleetgrad.server.cluster.launcher import get_log_path
 from fleetgrad.server.cluster.membership import format_peer_url
-from fleetgrad.server.cluster.reports import EtcdRole
+from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 from fleetgrad.storage.etcd_binary import find_etcd_binary
@@ -123,11 +124,13 @@ def corrupt_entry(path, entry):
 
 
 @pytest.mark.fault
-@pytest.mark.parametrize("target", ["wal", "wal_tail", "database", "marker"])
+@pytest.mark.parametrize("target", ["wal", "wal_tail", "database", "database_end", "marker"])
 def test_member_with_a_corrupt_file_is_replaced(cluster, target):
     cluster.commit_entries(50, size=1000)
     cluster.wait_for_trim()
     member_id, config = cluster.get_member_id(B), cluster.configs[B]
+    database_path = config.etcd_path / "member" / "snap" / "db"
+    database_bytes = cluster.fetch_reports()[B].etcd_database_bytes
     cluster.stop_replicas(B)
     (wal_path,) = config.etcd_path.glob("member/wal/*.wal")
     match target:
@@ -136,12 +139,55 @@ def test_member_with_a_corrupt_file_is_replaced(cluster, target):
         case "wal_tail":
             overwrite_bytes(wal_path, 20_000, bytes(1_000_000))
         case "database":
-            overwrite_bytes(config.etcd_path / "member" / "snap" / "db", 0, NOISE)
+            overwrite_bytes(database_path, 0, NOISE)
+        case "database_end":
+            os.truncate(database_path, database_bytes - 4096)
         case "marker":
             overwrite_bytes(config.data_path / "marker.json", 0, NOISE)
     cluster.start_replica(B)
     cluster.assert_recovered()
     assert cluster.get_member_id(B) != member_id
+
+
+def lose_head_key(cluster, name):
+    """Leave a well-formed etcd database in which the log looks uninitialized."""
+    path = cluster.configs[name].etcd_path / "member" / "snap" / "db"
+    offsets = [match.start() for match in re.finditer(b"/v1/head", path.read_bytes())]
+    assert offsets
+    for offset in offsets:
+        overwrite_bytes(path, offset, b"/v1/lost")
+
+
+def test_member_with_a_diverged_database_never_answers(cluster):
+    cluster.commit_entries(5)
+    cluster.assert_recovered()
+    member_id = cluster.get_member_id(B)
+    cluster.kill_replicas(A)
+    cluster.stop_replicas(B)
+    lose_head_key(cluster, B)
+    cluster.start_replica(B)
+    cluster.wait_for_report(B, lambda report: report.database_state is DatabaseState.DAMAGED)
+    with pytest.raises(NoQuorumError):
+        cluster.commit_entries(1, [B], timeout_seconds=1)
+    cluster.commit_entries(1, [C])
+    cluster.wait_for_report(C, lambda report: report.etcd_role is EtcdRole.LEADER)
+    cluster.start_replica(A)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) != member_id
+
+
+@pytest.mark.fault
+def test_majority_with_the_same_diverged_database_is_exposed_by_the_archives(cluster):
+    cluster.commit_entries(5)
+    cluster.assert_recovered()
+    cluster.stop_replicas(A, B, C)
+    for name in (B, C):
+        lose_head_key(cluster, name)
+    cluster.start_replicas(B, C)
+    for name in (B, C):
+        cluster.wait_for_report(name, lambda report: report.has_quorum)
+    with pytest.raises(NoQuorumError):
+        cluster.commit_entries(1, timeout_seconds=5)
 
 
 @pytest.mark.fault
@@ -372,7 +418,7 @@ def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archiv
     shutil.rmtree(cluster.configs[A].etcd_path)
     cluster.start_replica(A)
     wait_until(
-        lambda: "restore the cluster from this archive" in get_log_path(cluster.config_paths[A]).read_text()
+        lambda: "restore the cluster from that archive" in get_log_path(cluster.config_paths[A]).read_text()
     )
     assert read_archive(cluster.configs[A]) == cluster.committed
 

@@ -94,6 +94,10 @@ class ReplicaConfig(Section, frozen=True):
     def etcd_path(self) -> Path:
         return self.data_path / "etcd"
 
+    @property
+    def etcd_gate_path(self) -> Path:
+        return self.data_path / "etcd-verified"
+
     def format_local_url(self, port: int, scheme: str = "https") -> str:
         """Return the URL at which a process of this replica reaches the replica's own `port`."""
         host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen_host, self.listen_host)

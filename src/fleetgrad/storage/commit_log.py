@@ -36,7 +36,6 @@ MAX_ENTRY_BYTES = 1 << 20
 KEY_PREFIX = b"/fleetgrad/v1/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"
-_ABSENT_KEY = KEY_PREFIX + b"absent"
 _READ_TIMEOUT_SECONDS = 15.0  # A batch of the largest entries takes seconds.
 _END_INDEX = 10**19
 _CHECKSUM = struct.Struct("<I")
@@ -133,18 +132,10 @@ class CommitLog:
     async def confirm_head(self, timeout_seconds: float = 1.0) -> int:
         """Return an index at least as high as that of every entry committed before this call.
 
-        etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable read with stale data after a process
-        pause. The put below is never executed, but its presence sends the transaction through Raft.
-
         Raises:
-            NoQuorumError: This replica is not a voter in contact with a majority.
+            NoQuorumError: This replica is not a verified voter in contact with a majority.
         """
-        response = await self.etcd.run_transaction(
-            build_comparison(_ABSENT_KEY, None),
-            [build_get(_HEAD_KEY)],
-            [build_put(_ABSENT_KEY, b"")],
-            timeout_seconds,
-        )
+        response = await self.etcd.read_confirmed(build_get(_HEAD_KEY), timeout_seconds=timeout_seconds)
         head_value = response.get_value(0)
         if head_value is None:
             raise NoQuorumError("the commit log is not initialized yet")

@@ -11,11 +11,13 @@ import aiohttp
 import msgspec
 
 from fleetgrad.errors import FleetgradError
+from fleetgrad.storage.etcd_gate import EtcdGate
 
 Response = TypeVar("Response")
 Operation = dict[str, Any]
 
 REQUEST_TIMEOUT_SECONDS = 2.0
+_ABSENT_KEY = b"absent"
 _RETRY_INTERVAL_SECONDS = 0.2
 _MIN_TRANSFER_BYTES_PER_SECOND = 2_000_000
 
@@ -31,6 +33,7 @@ class NoQuorumError(EtcdError):
 class KeyValue(msgspec.Struct):
     key: bytes
     value: bytes = b""
+    mod_revision: int = 0
 
 
 class ResponseHeader(msgspec.Struct):
@@ -100,6 +103,13 @@ def build_get(key: bytes, end_key: bytes = b"", limit: int = 0, keys_only: bool 
     return {"request_range": request}
 
 
+def build_list(revision: int = 0) -> Operation:
+    """Read all keys, without their values, at `revision`. The default is the current revision."""
+    return {
+        "request_range": {**build_get(b"\0", b"\0", keys_only=True)["request_range"], "revision": revision}
+    }
+
+
 def build_put(key: bytes, value: bytes) -> Operation:
     return {"request_put": {"key": key, "value": value}}
 
@@ -116,8 +126,10 @@ def build_comparison(key: bytes, expected_value: bytes | None) -> Operation:
 
 
 class EtcdClient:
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+    def __init__(self, session: aiohttp.ClientSession, url: str, gate: EtcdGate | None = None) -> None:
+        """With `gate`, requests fail unless the supervisor has verified the member."""
         self._session = session
+        self._gate = gate
         self.url = url
 
     async def read_local(
@@ -125,6 +137,17 @@ class EtcdClient:
     ) -> TransactionResponse:
         """Run read operations atomically on this member's local state, without a quorum."""
         return await self.call("kv/txn", {"success": operations}, TransactionResponse, timeout_seconds)
+
+    async def read_confirmed(self, *operations: Operation, timeout_seconds: float) -> TransactionResponse:
+        """Run read operations on a state that includes every write committed before this call.
+
+        etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable read with stale data after a process
+        pause. The put below is never executed, but its presence sends the transaction through Raft.
+        """
+        comparison = build_comparison(_ABSENT_KEY, None)
+        return await self.run_transaction(
+            comparison, operations, [build_put(_ABSENT_KEY, b"")], timeout_seconds
+        )
 
     async def run_transaction(
         self,
@@ -200,6 +223,9 @@ class EtcdClient:
     async def set_peer_url(self, member_id: int, peer_url: str) -> None:
         await self.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [peer_url]}, dict)
 
+    async def transfer_leadership(self, member_id: int) -> None:
+        await self.call("maintenance/transfer-leadership", {"targetID": str(member_id)}, dict)
+
     async def compact_history(self, revision: int) -> None:
         await self.call("kv/compaction", {"revision": revision}, dict)
 
@@ -225,15 +251,24 @@ class EtcdClient:
         """Send one request to `/v3/<path>`, without retries."""
         return await self._post(path, msgspec.json.encode(request), schema, timeout_seconds)
 
+    def _read_gate_token(self) -> bytes:
+        token = self._gate.read_token() if self._gate else b""
+        if token is None:
+            raise EtcdError(f"the supervisor has not verified the member at {self.url}")
+        return token
+
     async def _post(
         self, path: str, body: bytes, schema: type[Response], timeout_seconds: float | None
     ) -> Response:
         url = f"{self.url}/v3/{path}"
+        token = self._read_gate_token()
         try:
             async with self._session.post(
                 url, data=body, timeout=aiohttp.ClientTimeout(total=timeout_seconds)
             ) as response:
                 content = await response.read()
+            if self._read_gate_token() != token:
+                raise EtcdError(f"{url}: the member restarted during the request")
             if response.status != 200:
                 raise EtcdError(
                     f"{url}: status={response.status}: {content.decode(errors='replace').strip()}"

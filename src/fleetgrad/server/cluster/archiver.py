@@ -113,22 +113,9 @@ class Archiver:
             await asyncio.sleep(_ERROR_RETRY_SECONDS)
 
     async def _copy_from_log(self) -> None:
-        while entries := await self._read_new_entries():
+        while entries := await self.log.read_entries(self.status.head_index + 1, BATCH_ENTRY_COUNT):
             await self._append_entries(entries)
-
-    async def _read_new_entries(self) -> list[bytes]:
-        """Also record the trim index, and initialize a new log, whenever there is nothing to apply."""
-        try:
-            entries = await self.log.read_entries(self.status.head_index + 1, BATCH_ENTRY_COUNT)
-        except TrimmedError:
-            self._record_trim_index((await self.log.read_bounds()).trim_index)
-            raise
-        if not entries:
-            bounds = await self.log.read_bounds()
-            self._record_trim_index(bounds.trim_index)
-            if bounds.head_index == 0 and self.status.head_index > 0:
-                await self.log.initialize(self.status.head_index)
-        return entries
+        self._record_trim_index((await self.log.read_bounds()).trim_index)
 
     def _record_trim_index(self, trim_index: int) -> None:
         self.status = replace(self.status, trim_index=max(self.status.trim_index, trim_index))

@@ -20,16 +20,18 @@ from fleetgrad.server.cluster.maintenance import maintain_etcd
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
 
-_STARTUP_VERIFICATION_SECONDS = 1.0
+# A large archive is verified after the replica is back in service, which bounds the restart time.
+_LARGE_ARCHIVE_BYTES = 100_000_000
+_LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
 
 logger = logging.getLogger(__name__)
 
 
-async def _verify_periodically(path: Path, verified: asyncio.Event) -> NoReturn:
+async def _verify_periodically(path: Path, first_delay_seconds: float) -> NoReturn:
+    await asyncio.sleep(first_delay_seconds)
     while True:
         await asyncio.to_thread(verify_archive, path)
-        verified.set()
         await asyncio.sleep(_VERIFICATION_INTERVAL_SECONDS)
 
 
@@ -41,20 +43,17 @@ async def _run_archiver(config: ReplicaConfig) -> None:
             await copy_archive_from_peer(session, create_peer_clients(config, session), config.archive_path)
         with detect_damage():
             archive = Archive(config.archive_path)
+        delay_seconds = _LARGE_ARCHIVE_DELAY_SECONDS
+        if config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES:
+            verify_archive(config.archive_path)
+            delay_seconds = _VERIFICATION_INTERVAL_SECONDS
         archiver = Archiver(config, session, archive)
-        verified = asyncio.Event()
-        verification = asyncio.create_task(_verify_periodically(config.archive_path, verified))
-        # A large archive finishes its verification in the background, which bounds the restart time.
-        await asyncio.wait(
-            [verification, asyncio.create_task(verified.wait())],
-            timeout=_STARTUP_VERIFICATION_SECONDS,
-            return_when=asyncio.FIRST_COMPLETED,
-        )
-        if verification.done():
-            verification.result()
         async with serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()):
             await asyncio.gather(
-                verification, archiver.watch_log(), archiver.follow_log(), maintain_etcd(config, archiver)
+                archiver.watch_log(),
+                archiver.follow_log(),
+                maintain_etcd(config, archiver),
+                _verify_periodically(config.archive_path, delay_seconds),
             )
 
 

@@ -8,11 +8,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from fleetgrad.config.replica import AdministratorConfig, ReplicaConfig
+from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress, ReplicaConfig
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.cluster.tls import create_client_context, create_internal_server_context
 from fleetgrad.storage.commit_log import CommitLog
 from fleetgrad.storage.etcd_client import EtcdClient
+from fleetgrad.storage.etcd_gate import EtcdGate
 
 Document = TypeVar("Document")
 
@@ -23,7 +24,14 @@ def create_session(config: ReplicaConfig | AdministratorConfig) -> aiohttp.Clien
 
 
 def create_local_etcd_client(config: ReplicaConfig, session: aiohttp.ClientSession) -> EtcdClient:
-    return EtcdClient(session, config.format_local_url(config.address.etcd_client_port))
+    """Return a client that answers only while the supervisor vouches for this replica's member."""
+    url = config.format_local_url(config.address.etcd_client_port)
+    return EtcdClient(session, url, EtcdGate(config.etcd_gate_path))
+
+
+def create_etcd_client(replica: ReplicaAddress, session: aiohttp.ClientSession) -> EtcdClient:
+    """Return a client for managing any member. Its answers are unverified."""
+    return EtcdClient(session, replica.format_url(replica.etcd_client_port))
 
 
 @contextlib.asynccontextmanager

@@ -7,9 +7,12 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
+import aiohttp
+
 from fleetgrad.config.replica import ReplicaConfig, format_url
 from fleetgrad.server.cluster.membership import format_peer_url
 from fleetgrad.server.cluster.tls import CERTIFICATE_FILE, PRIVATE_KEY_FILE, REPLICA_AUTHORITY_FILE
+from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 from fleetgrad.storage.etcd_wal import SEGMENT_BYTES
 
 _MIN_FREE_BYTES = 2 * SEGMENT_BYTES + 16_000_000  # etcd preallocates the current and the next segment.
@@ -77,3 +80,13 @@ def find_missing_resource(config: ReplicaConfig) -> str:
         except OSError as error:
             return f"etcd cannot listen on port={port}: {error}"
     return ""
+
+
+async def is_peer_port_responsive(config: ReplicaConfig, session: aiohttp.ClientSession) -> bool:
+    """etcd serves this port as soon as it has loaded its files, and its client port only with a quorum."""
+    url = config.format_local_url(config.address.etcd_peer_port) + "/version"
+    try:
+        async with session.get(url, timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS)):
+            return True
+    except (aiohttp.ClientError, OSError):
+        return False

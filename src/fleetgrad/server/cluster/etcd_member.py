@@ -14,11 +14,12 @@ from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.archiver_client import ArchiverClient
-from fleetgrad.server.cluster.connections import create_local_etcd_client
+from fleetgrad.server.cluster.connections import create_etcd_client
 from fleetgrad.server.cluster.etcd_command import (
     build_etcd_command,
     build_etcd_environment,
     find_missing_resource,
+    is_peer_port_responsive,
 )
 from fleetgrad.server.cluster.markers import Marker, MarkerStore
 from fleetgrad.server.cluster.membership import add_new_identity, adopt_identity, format_peer_url
@@ -30,17 +31,21 @@ from fleetgrad.server.cluster.recovery import (
     find_defect,
     merge_progress,
 )
-from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport, ReplicaState, fetch_replica_reports
-from fleetgrad.storage.commit_log import CommitLog
+from fleetgrad.server.cluster.reports import (
+    DatabaseState,
+    EtcdRole,
+    ReplicaReport,
+    ReplicaState,
+    fetch_replica_reports,
+)
+from fleetgrad.server.cluster.verification import DatabaseVerifier
+from fleetgrad.server.cluster.watchdog import Watchdog
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
 from fleetgrad.storage.etcd_wal import WalReader
 
 _STEADY_POLL_SECONDS = 0.5
 _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
-_CRASH_WINDOW_SECONDS = 300.0
-_MAX_CRASH_COUNT = 2
-_STALL_TIMEOUT_SECONDS = 15.0
 
 logger = logging.getLogger(__name__)
 
@@ -61,14 +66,13 @@ class EtcdMember:
         self._session = session
         self._binary = binary
         self._process = process
-        self._etcd = create_local_etcd_client(config, session)
+        self._etcd = EtcdClient(session, config.format_local_url(config.address.etcd_client_port))
         self._archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
         self._markers = MarkerStore(config)
         self._wal = WalReader(config.etcd_path)
         self._marker_save_time = -float("inf")
-        self._crash_times: list[float] = []
-        self._stall_start_time: float | None = None
-        self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
+        self._verifier = DatabaseVerifier(config, session, self._etcd)
+        self._watchdog = Watchdog()
         self._catch_up_index = 0
         self._is_identity_adopted = False
         self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
@@ -81,7 +85,9 @@ class EtcdMember:
                 state, detail = self.report.state, str(error)
             if (state, detail) != (self.report.state, self.report.detail):
                 logger.info("state=%s %s", state, detail)
-            self.report = replace(self.report, state=state, detail=detail)
+            self.report = replace(
+                self.report, state=state, detail=detail, database_state=self._verifier.state
+            )
             await asyncio.sleep(
                 _STEADY_POLL_SECONDS if state is ReplicaState.READY else _RECOVERY_POLL_SECONDS
             )
@@ -89,7 +95,7 @@ class EtcdMember:
     async def _run_step(self) -> tuple[ReplicaState, str]:
         exit_code = self._process.reap()
         if exit_code is not None and exit_code >= 0:
-            self._crash_times.append(time.monotonic())
+            self._watchdog.record_failure()
         if exit_code is not None:
             self._mark_stopped()
         peers, status, archive = await asyncio.gather(
@@ -105,6 +111,8 @@ class EtcdMember:
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )
+        if archive and archive.corrupt_read_time > self._process.start_time and self._process.is_running:
+            self._verifier.set_state(DatabaseState.DAMAGED)
         was_running = self._process.is_running
         await self._update_marker(peers)
         await self._stop_if_stalled(peers)
@@ -115,13 +123,20 @@ class EtcdMember:
             )
         if status is None or not status.leader:
             return ReplicaState.NO_QUORUM, ""
-        detail = await self._complete_catch_up(status, peers)
+        detail = await self._complete_catch_up(status, peers) or await self._verifier.verify_database(
+            self.report, peers
+        )
         return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
 
     def _mark_stopped(self) -> None:
         self._wal = WalReader(self._config.etcd_path)
         self._is_identity_adopted = False
-        self.report = replace(self.report, etcd_role=EtcdRole.STOPPED, state=ReplicaState.WAITING)
+        self.report = replace(
+            self.report,
+            etcd_role=EtcdRole.STOPPED,
+            state=ReplicaState.WAITING,
+            database_state=DatabaseState.UNVERIFIED,
+        )
 
     async def _fetch_status(self) -> MemberStatus | None:
         try:
@@ -154,29 +169,22 @@ class EtcdMember:
 
         A cause that all replicas share, such as a broken etcd release, must not discredit all disks.
         """
-        self._crash_times = [t for t in self._crash_times if time.monotonic() - t < _CRASH_WINDOW_SECONDS]
-        if not self._has_quorum_among(peers):
+        if not self._can_be_replaced(peers):
             return ""
-        if len(self._crash_times) >= _MAX_CRASH_COUNT and not self._process.is_running:
-            return "" if find_missing_resource(self._config) else "etcd exits repeatedly"
-        if self.report.archive and self.report.archive.corrupt_read_time > self._process.start_time:
-            return "etcd's database fails a checksum"
-        return ""
+        if self._watchdog.fails_repeatedly and not self._process.is_running:
+            return "" if find_missing_resource(self._config) else "etcd exits or hangs repeatedly"
+        return "etcd's database is damaged" if self._verifier.state is DatabaseState.DAMAGED else ""
 
-    def _has_quorum_among(self, peers: Sequence[ReplicaReport]) -> bool:
-        return sum(peer.has_quorum for peer in peers) >= self._config.majority_count
+    def _can_be_replaced(self, peers: Sequence[ReplicaReport]) -> bool:
+        has_quorum = sum(peer.has_quorum for peer in peers) >= self._config.majority_count
+        return has_quorum and any(peer.is_verified_voter for peer in peers)
 
     async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
-        """Restart a member that stays out of the others' quorum. The timeout doubles, for a slow transfer."""
-        if self.report.has_quorum:
-            self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
-        if self.report.etcd_role is not EtcdRole.DISCONNECTED or not self._has_quorum_among(peers):
-            self._stall_start_time = None
-        elif self._stall_start_time is None:
-            self._stall_start_time = time.monotonic()
-        elif time.monotonic() - self._stall_start_time > self._stall_timeout_seconds:
-            logger.warning("etcd has not reached the others' quorum for %.0f s", self._stall_timeout_seconds)
-            self._stall_timeout_seconds *= 2
+        if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers)):
+            logger.warning("stopping etcd: it has not joined the others' service in time")
+            self._watchdog.record_stall(
+                self.report, await is_peer_port_responsive(self._config, self._session)
+            )
             await self._stop_process()
 
     async def _stop_process(self) -> None:
@@ -191,7 +199,7 @@ class EtcdMember:
     async def _start_if_safe(self, peers: Sequence[ReplicaReport]) -> str:
         """Start etcd if that cannot lose a committed entry. Return the reason for the decision."""
         if missing_resource := find_missing_resource(self._config):
-            self._crash_times.clear()
+            self._watchdog.clear_failures()
             return missing_resource
         action, reason = decide_start(self.report, peers, len(self._config.replicas))
         if action is Action.WAIT or not self._process.may_start:
@@ -208,7 +216,7 @@ class EtcdMember:
         elif action is Action.REJOIN:
             reachable_names = [peer.name for peer in peers]
             peer_urls = await add_new_identity(self._connect_to_quorum(peers), self._config, reachable_names)
-            self._crash_times.clear()
+            self._watchdog.clear_failures()
             marker = replace(marker, founding_disk_ids=[])
         if action is not Action.RESUME:
             self.report = replace(self.report, position=None)
@@ -219,6 +227,7 @@ class EtcdMember:
         )
         self._wal = WalReader(self._config.etcd_path)
         command = build_etcd_command(self._binary, self._config, cluster_state, peer_urls)
+        self._verifier.set_state(DatabaseState.UNVERIFIED)
         self._process.start(command, build_etcd_environment())
         return f"starting etcd with action={action.value}: {reason}"
 
@@ -238,31 +247,15 @@ class EtcdMember:
         name = max(voters, key=lambda report: report.etcd_role is EtcdRole.LEADER).name
         if name == self._config.name:
             return self._etcd
-        address = next(peer for peer in self._config.peers if peer.name == name)
-        return EtcdClient(self._session, address.format_url(address.etcd_client_port))
+        return create_etcd_client(next(p for p in self._config.peers if p.name == name), self._session)
 
     async def _complete_catch_up(self, status: MemberStatus, peers: Sequence[ReplicaReport]) -> str:
         """Promote a non-voter that has caught up. Return what is still missing, or an empty string."""
         if gap := find_archive_gap(self.report, peers):
             return gap
-        if loss := await self._find_lost_entries(peers):
-            return loss
         if self.report.position is None or self.report.position.commit_index < self._catch_up_index:
             return f"replicating the log up to commit_index={self._catch_up_index}"
         while not self._is_identity_adopted:
             etcd = self._connect_to_quorum(peers)
             self._is_identity_adopted = await adopt_identity(etcd, self._config, status.header.member_id)
         return "becoming a voter" if status.is_learner else ""
-
-    async def _find_lost_entries(self, peers: Sequence[ReplicaReport]) -> str:
-        """An archive holds only committed entries, so a log that ends before it has lost some."""
-        if self._is_identity_adopted or self.report.archive is None:
-            return ""
-        archived_index = self.report.archive.head_index
-        head_index = await CommitLog(self._connect_to_quorum(peers)).confirm_head()
-        if archived_index <= head_index:
-            return ""
-        return (
-            f"the log ends at head_index={head_index}, but this archive has head_index={archived_index}; "
-            "restore the cluster from this archive (docs/recovery.md)"
-        )

@@ -13,11 +13,11 @@ import psutil
 
 from fleetgrad.config.replica import ClusterLayout, ReplicaConfig, load_administrator_config
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.cluster.connections import create_session
+from fleetgrad.server.cluster.connections import create_etcd_client, create_session
 from fleetgrad.server.cluster.election import read_leader_name
 from fleetgrad.server.cluster.reports import ReplicaReport, ReplicaState, fetch_replica_reports
 from fleetgrad.storage.commit_log import CommitLog
-from fleetgrad.storage.etcd_client import EtcdClient, EtcdError
+from fleetgrad.storage.etcd_client import EtcdError
 
 _SUPERVISOR_ARGUMENTS = ["-m", "fleetgrad", "replica", "--config"]
 _STOP_TIMEOUT_SECONDS = 5.0
@@ -102,7 +102,7 @@ async def _find_unready_reason(
     if report.state is not ReplicaState.READY or report.archive is None:
         return f"state={report.state} {report.detail}"
     address = config.address
-    etcd = EtcdClient(session, address.format_url(address.etcd_client_port))
+    etcd = create_etcd_client(address, session)
     try:
         await CommitLog(etcd).confirm_head()
         if "learner" in report.processes:

@@ -23,13 +23,12 @@ from fleetgrad.server.cluster.addresses import (
     assign_addresses,
     reserve_local_ports,
 )
-from fleetgrad.server.cluster.connections import create_session
+from fleetgrad.server.cluster.connections import create_etcd_client, create_session
 from fleetgrad.server.cluster.creation import create_cluster
 from fleetgrad.server.cluster.election import read_leader_name
 from fleetgrad.server.cluster.processes import PROCESS_NAME_VARIABLE, create_parent_death_hook
 from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport, fetch_replica_reports
 from fleetgrad.storage.etcd_binary import find_etcd_binary
-from fleetgrad.storage.etcd_client import EtcdClient
 
 Result = TypeVar("Result")
 
@@ -187,7 +186,6 @@ class LocalCluster:
 
         async def fetch() -> str | None:
             async with create_session(config) as session:
-                url = config.address.format_url(config.address.etcd_client_port)
-                return await read_leader_name(EtcdClient(session, url))
+                return await read_leader_name(create_etcd_client(config.address, session))
 
         return _run_coroutine(fetch())

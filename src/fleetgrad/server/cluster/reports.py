@@ -20,7 +20,7 @@ class ReplicaState(enum.StrEnum):
     WAITING = "waiting"
     """etcd is stopped. `detail` says what must happen first."""
     CATCHING_UP = "catching_up"
-    """etcd runs as a non-voting member, or the archive is behind the trimmed log."""
+    """etcd is a non-voter or is not verified, or the archive is behind the trimmed log."""
     NO_QUORUM = "no_quorum"
     """etcd runs, but is not in contact with a majority."""
     READY = "ready"
@@ -32,6 +32,16 @@ class EtcdRole(enum.StrEnum):
     NON_VOTER = "non_voter"
     FOLLOWER = "follower"
     LEADER = "leader"
+
+
+class DatabaseState(enum.StrEnum):
+    """What is known about the key-value database of the running etcd process."""
+
+    UNVERIFIED = "unverified"
+    VERIFIED = "verified"
+    DAMAGED = "damaged"
+    BEHIND_ARCHIVE = "behind_archive"
+    """A majority agrees with it, yet it lacks entries that an archive has."""
 
 
 class ProcessReport(msgspec.Struct, frozen=True):
@@ -47,6 +57,7 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     archive: ArchiveStatus | None = None
     """None if the archiver does not answer."""
     etcd_role: EtcdRole = EtcdRole.STOPPED
+    database_state: DatabaseState = DatabaseState.UNVERIFIED
     etcd_database_bytes: int = 0
     state: ReplicaState = ReplicaState.WAITING
     detail: str = ""
@@ -57,6 +68,10 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     @property
     def has_quorum(self) -> bool:
         return self.etcd_role in (EtcdRole.FOLLOWER, EtcdRole.LEADER)
+
+    @property
+    def is_verified_voter(self) -> bool:
+        return self.has_quorum and self.database_state is DatabaseState.VERIFIED
 
 
 async def fetch_replica_reports(

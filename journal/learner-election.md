@@ -1,0 +1,29 @@
+# Electing the learner
+
+**Problem.** When the replica that leads both etcd and learning dies, the next commit may be 3 s late, including a
+learning step of up to 1 s. The election must therefore finish in well under 2 s, and must not change leaders on a
+busy two-core machine. It has no safety role: appends are compare-and-swaps.
+
+**Options.** Seconds from SIGKILL or SIGSTOP of that replica until another may lead. Three replicas on two shared
+cores, etcd 3.4.16, election timeout 500 ms. Lease and heartbeat were timed in the same trials.
+
+| Option | Trials | Median | Worst |
+|---|---|---|---|
+| etcd lease at the minimum TTL, 1 s | 40 | 2.4 | 2.93 |
+| Heartbeat every 0.15 s, takeover after 1.2 s | 20 | 1.21 | 2.21 |
+| The same, discounting a late heartbeat (chosen) | 20 | 1.21 | 1.30 |
+
+A new etcd leader restarts every lease, so the two timeouts add up. The heartbeat's timer runs during etcd's election.
+
+**The 2.21 s trial.** The plain heartbeat looked finished until one trial in 20 took a second longer. A heartbeat in
+flight at the pause is committed by the next etcd leader, up to 1 s later, and restarts the candidates' timers. Each
+heartbeat now carries the Raft term that its writer last saw, and one from an older term postpones the takeover by
+only 0.3 s. To make the race likely, the heartbeat interval was cut to 4 ms: the worst of 12 pauses was 2.01 s without
+the rule, and 1.25 s with it. One slow trial is a small sample, so the mechanism is the stronger evidence.
+
+**Stability.** A whole three-replica cluster shared two cores with busy loops for 60 s. With 8 loops the learner never
+changed. With 24 it changed once. etcd's leader did not change. The election has its own thread, so that a
+learning step on the event loop cannot delay heartbeats.
+
+**A leader that cannot commit.** A learner builds on its own archive. If its archiver is paused or its disk is full,
+it would keep renewing and never commit. So a replica takes part only while its archive was current within 3 s.
