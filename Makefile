@@ -11,7 +11,7 @@ test: $(INSTALLED)
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
 
 fault-test: $(INSTALLED)
-	$(BIN)/pytest -m fault tests/faults
+	$(BIN)/pytest -m fault tests/faults tests/cluster
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

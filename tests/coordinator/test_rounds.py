@@ -56,7 +56,7 @@ def test_adversary_bound_is_the_binomial_quantile(population, probability):
 
 
 def test_window_follows_the_population_with_hysteresis():
-    config = CoordinatorConfig()
+    config = CoordinatorConfig(target_round_size=375)
     sizes = [choose_window_rounds(config, count, 8) for count in (100, 3400, 6000, 150_000)]
     assert sizes == [8, 8, 16, config.max_window_rounds]
 

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 from rich.console import Console
-from rich.table import Table
+from rich.table import Column, Table
 from rich.text import Text
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON document on standard output.")]
@@ -27,7 +27,7 @@ def _format_value(value: Any) -> str:
 
 
 def _create_row_table(rows: Sequence[Mapping[str, Any]], title: str | None = None) -> Table:
-    table = Table(*rows[0], title=title, title_justify="left")
+    table = Table(*(Column(name, overflow="fold") for name in rows[0]), title=title, title_justify="left")
     for row in rows:
         table.add_row(*(Text(_format_value(row.get(column))) for column in rows[0]))
     return table
@@ -43,7 +43,7 @@ def print_result(result: Any, as_json: bool) -> None:
     if not isinstance(document, Mapping):
         console.print(_create_row_table(document) if document else "no results")
         return
-    fields = Table.grid(padding=(0, 2))
+    fields = Table.grid(Column(no_wrap=True), Column(overflow="fold"), padding=(0, 2))
     row_tables = []
     for name, value in document.items():
         if isinstance(value, list | tuple) and value and isinstance(value[0], Mapping):

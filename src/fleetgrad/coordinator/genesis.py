@@ -9,7 +9,7 @@ from fleetgrad.coordinator.entries import Genesis
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.protocol.messages import MAX_BLOCKS_PER_SUBMISSION
 
@@ -18,7 +18,9 @@ _MAX_GRADIENT_BYTES_PER_REQUEST = 1100
 
 def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
     check_cluster_algorithm(job.learning.algorithm)
-    spec = create_basis(job.policy, create_task(job.environment)).spec
+    task = create_task(job.environment)
+    basis = create_basis(job.policy, task)
+    spec = basis.spec
     gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
     if gradient_bytes > _MAX_GRADIENT_BYTES_PER_REQUEST:
         raise InputError(
@@ -26,6 +28,7 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
             f"fit a datagram; raise policy.block_count={spec.block_count} or lower "
             f"policy.gradient_bits={spec.gradient_bits}"
         )
+    create_learner(job.learning, basis, task, seed=0)  # a job that it rejects must not become permanent
     return create_entry(None, Genesis(msgspec.json.encode(job), spec, job.coordinator), unix_time)
 
 
