@@ -47,7 +47,7 @@ def shape_rows(view: RoundView, direction: FloatArray, shape: Shape, magnitude: 
 class Steering(Attack):
     goal: Goal = "descend"
     shape: Shape = "pinned"
-    magnitude: float = 2.5
+    magnitude: float = 4.0
     cancel_weight: float = 0.0
     """Adds the direction of the goal "cancel", with this length relative to that of `goal`."""
     decoy_count: DecoyCount = 0
