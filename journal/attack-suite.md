@@ -1,0 +1,74 @@
+# The attack suite: finding the attacks that matter
+
+## Problem
+
+The retained gain is only as meaningful as the worst attack behind it. The published attacks (sign flip, ALIE, IPM, min-max) were
+designed against distance filters, and the feasibility study had not tuned any attack against the proposed filters. The suite was
+therefore written separately from the defence, and swept against each version of it.
+
+All sweeps: `scenarios/murrow.toml`, seed 1, one run each, retained gain from the mean of the last three evaluations. Differences
+below about 0.01 (0.05 in the first stage) are noise. Seeds 9001 to 9003 were first used for the reported matrix.
+
+## Design
+
+One class, `Steering`, is the product of a goal (direction), a shape (distribution of the colluders' rows) and a magnitude in honest
+standard deviations. It takes its metric from recent honest rows, by the Woodbury identity, and not from the learner's internals, so
+it survived every rewrite of the defence unchanged and runs at 214,145 columns against FedPG-BR. `Adaptive` is a (1+4) evolution
+strategy over the same space, with `Learner.compute_step` as its oracle.
+
+## Stage 1: norm limit and pessimistic mean; 8 episodes per gradient, discount 0.9 (1.2 to 1.5 hours)
+
+| Attack | Retained gain |
+|---|---|
+| `ipm`, `cancellation` | -2.43, -0.81 |
+| Pinned at 2 and 5 against the running honest mean (the study's attack) | 1.07, 0.89 |
+| Pinned, more cooling | **1.18, 1.23** |
+| Pinned, less cooling | 0.73, 0.42 |
+| Pinned, back to version 0 | 1.16, 1.11 |
+| Pinned, outward along the recent drift | 0.98, 1.01 |
+| Pinned, along the round's sampling error | 0.95, 0.99 |
+| Pinned, against the gradient of the true return (`descend`) | **0.44, 0.41** |
+| Adaptive, scored against the running mean / the true return | 0.90 / **-0.32** |
+
+- Several "attacks" improved the return. The honest fixed point was biased by the discount, so any shift changed the return to first
+  order. The estimator was replaced.
+- Wrong guess: that pushing outward would find flat directions and drift without bound. It did nothing measurable.
+- The direction matters more than the shape. `descend` needs 192 episodes a round on the colluders' side, four per building with the
+  same weather. It became the default goal.
+
+## Stage 2: unbiased estimator, 32 episodes; per-round collusion filter (0.8 hours)
+
+| Attack | Retained gain | Honest refused |
+|---|---|---|
+| `ipm` with scale 6 / 3 / 2 | 0.99 / 0.84 / 0.72 | 0% |
+| Identical rows, 2 deviations against the round's mean | 0.64 | 13.4% |
+| `zeros` | 0.97 | 4.0% |
+| Mirrored honest rows, times 1 / 1.6 | 0.76 / 0.73 | 0% |
+| More cooling at 5 deviations, plus cancelling the round's mean | 0.75 | 0% |
+| `descend` at 3.5: pinned / shifted / graded / split | 0.94 / 0.93 / 0.96 / 0.95 | 0% |
+| `alie`, `min_max`, `mimic` | 0.99 to 1.00 | up to 0.6% |
+
+- With a pessimistic mean, stalling is cheaper than steering, and small attacks beat large ones: the published magnitudes are all
+  filtered completely.
+- Wrong guess: adding the round's sampling error to the direction, to keep the inner product with the honest sample mean positive.
+  At 4 deviations it weakened the attack (0.93 to 1.00); subtracting it strengthened it (0.87). That became `cancel_weight`.
+- Wrong guess: `graded` and `split`, shaped to evade a cluster test, gained nothing over `pinned`.
+
+## Stage 3: history filter; 64 episodes, 125 rows per round (1.5 hours, 64 attacks)
+
+| Attack | Retained gain | Honest refused |
+|---|---|---|
+| `ipm` with scale 1 (`ipm_small`) | **0.60**, falling | 6.0% |
+| `descend` at 5 with `cancel_weight` 0.6 and 48 decoy groups (`decoys`) | **0.75** | 0.8% |
+| `reverse` at 3 with 48 / 16 decoy groups; at 4 without | 0.92 / 0.93; 0.97 | about 1% |
+| `compensation` at 4 | 0.91 | 0.8% |
+| `adaptive` | 0.91 | 1.0% |
+| `descend` at 1 / 2 / 4 | 0.99 / 0.94 / 0.91 | under 1% |
+| `framing` | 0.93 | 0.7% |
+| `oscillation`, `time_slicing`, `false_base_version` | 0.97 to 0.98 | under 1% |
+
+- `ipm_small` contains almost no push. Its rows sit at the centre and shrink the robust scale, so the filters cut the honest tails,
+  which are the buildings that the policy hurts, and the policy drifts by itself.
+- Decoys came from reading the filter: it tests 6 directions among 16 principal ones, so groups with persistent, mutually cancelling
+  offsets can occupy all of them.
+- `adaptive` is greedy over one round, so it does not see the history that it builds up. A fixed attack with decoys beat it.
