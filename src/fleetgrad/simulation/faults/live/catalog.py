@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import sqlite3
 import statistics
 import time
 from collections.abc import Callable
@@ -191,6 +192,18 @@ def corrupt_disk(pattern: str, injector: Injector) -> None:
         injector.corrupt_file(max(injector.get_data_path(name).glob(pattern)))
 
 
+def corrupt_archive_rows(injector: Injector) -> None:
+    """Flip one bit in each recent key of the index of decisions. The file's structure stays valid."""
+    [name] = injector.choose_replicas(1)
+    archive_path = injector.cluster.configs[name].archive_path
+    with injector.kill_replicas([name]), contextlib.closing(sqlite3.connect(archive_path)) as connection:
+        connection.execute(
+            "UPDATE OR IGNORE decisions SET sequence = sequence | 1 << 20 "
+            "WHERE entry_index > (SELECT max(entry_index) - 4 FROM decisions)"
+        )
+        connection.commit()
+
+
 def fill_disks(injector: Injector) -> None:
     names = injector.choose_replicas(injector.minority_count)
     with contextlib.ExitStack() as disks:
@@ -285,6 +298,7 @@ FAULTS: dict[str, Callable[[Injector], None]] = {
     **{
         f"disk/corrupt_{name}": partial(corrupt_disk, pattern) for name, pattern in _CORRUPTIBLE_FILES.items()
     },
+    "disk/corrupt_archive_rows": corrupt_archive_rows,
     "disk/full": fill_disks,
     "operator/rollback": roll_back_during_step,
     "operator/pause": pause_training_during_failover,

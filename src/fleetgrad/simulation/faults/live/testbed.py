@@ -60,6 +60,7 @@ def create_load_scenario(agent_count: int, seed: int) -> Scenario:
             time_scale=15,
             max_version_lag=20,
             rotation_versions=40,
+            target_round_size=375,
             min_window_rounds=2,
             min_active_agents=agent_count,
             min_accepted_count=8,
