@@ -41,7 +41,7 @@ from fleetgrad.simulation.virtual_worker import JobBatch, VirtualWorker, WorkerS
 from fleetgrad.simulation.workers import WorkerPool
 from fleetgrad.storage.archive import Archive
 
-_JOBS_PER_BATCH = 4
+_JOBS_PER_BATCH = 2
 _ONLINE_AGENTS_PER_SHARD = 50
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
