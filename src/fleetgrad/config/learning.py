@@ -18,7 +18,8 @@ class PolicyConfig(Section, frozen=True):
     """A power of two. With 1, a block is the whole parameter vector."""
     lattice_step: Annotated[float, Meta(gt=0, le=1)] = 2**-6
     gradient_bits: Literal[2, 4, 8, 16] = 4
-    action_std: Annotated[float, Meta(ge=0.01, le=2)] = 0.15
+    action_std: Annotated[float, Meta(ge=0, le=2)] = 0.0
+    """Exploration noise on continuous actions in [-1, 1]. If 0, the task's own `action_std`, or else 0.3."""
     initial_weights: str = ""
     """Path of a safetensors file with the parameters of version 0. If empty, they come from `seed`."""
 
@@ -31,7 +32,7 @@ class LearningConfig(Section, frozen=True):
     """docs/algorithm.md explains each setting."""
 
     algorithm: str = "default"
-    episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 32
+    episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 64
     """The return that undetectable attackers can cost falls in proportion to this count."""
     discount: Annotated[float, Meta(gt=0, le=1)] = 1.0
     step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0

@@ -21,7 +21,7 @@ def compute_pessimistic_mean(rows: ScaledRows, drop_count: int) -> FloatArray:
     point = rows.mean
     if drop_count == 0:
         return point
-    best = np.zeros_like(point)
+    best: FloatArray = np.zeros_like(point)
     vertices = point[None]
     for _ in range(_MAX_ITERATIONS if keep_count > 0 else 0):
         squared_norm = float(point @ point)

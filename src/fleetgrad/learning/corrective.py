@@ -24,16 +24,17 @@ def shrink_difference(estimates: FloatArray, shift: FloatArray) -> FloatArray:
 def take_corrective_steps(
     aggregate: FloatArray,
     metric: Metric,
-    compute_differences: Callable[[FloatArray], FloatArray],
+    compute_gradients: Callable[[FloatArray], FloatArray],
     *,
     rate: float,
     max_increment_divergence: float,
-    step_count: int,
-) -> FloatArray:
-    """Return the real coefficients after one step along the whitened `aggregate` and `step_count` more.
+    max_step_count: int,
+) -> tuple[FloatArray, int]:
+    """Return the real coefficients after a step along the whitened `aggregate` and the count of later steps.
 
     Each later step follows aggregate + simulator gradient(here) - simulator gradient(reference). The
     simulator enters only as that difference: a zero aggregate gives a zero step, whatever its own optimum.
+    The steps end when the difference is noisier than one gradient, as when episodes diverge chaotically.
     """
     max_norm = (2 * max_increment_divergence) ** 0.5
 
@@ -42,9 +43,17 @@ def take_corrective_steps(
         return metric.unwhiten_step(direction * (rate if rate * norm <= max_norm else max_norm / norm))
 
     values = compute_increment(aggregate)
-    for _ in range(step_count):
-        estimates = metric.whiten_gradients(compute_differences(values))
-        values += compute_increment(
-            aggregate + shrink_difference(estimates, metric.whiten_gradients(metric.fisher @ values))
-        )
-    return values
+    if max_step_count == 0:
+        return values, 0
+    reference_gradients = metric.whiten_gradients(compute_gradients(np.zeros_like(values)))
+    for step_count in range(max_step_count):
+        estimates = metric.whiten_gradients(compute_gradients(values)) - reference_gradients
+        if not _compute_noise(estimates) < _compute_noise(reference_gradients):
+            return values, step_count
+        shift = metric.whiten_gradients(metric.fisher @ values)
+        values += compute_increment(aggregate + shrink_difference(estimates, shift))
+    return values, max_step_count
+
+
+def _compute_noise(estimates: FloatArray) -> float:
+    return float(np.linalg.norm(estimates[0] - estimates[1]))

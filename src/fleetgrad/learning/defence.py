@@ -1,4 +1,4 @@
-"""The filters and the aggregate of one round. They read the gradients only through products, at any width."""
+"""The filters of one round. They read the gradients only through products, so they run at any width."""
 
 import numpy as np
 
@@ -22,10 +22,7 @@ def filter_gradients(
         compute_row_norms(gradients), adversary_bound, expected_norm, config.false_rejection_probability
     )
     rows = ScaledRows.from_scales(gradients, scales)
-    return (
-        rows.reweight_rows(
-            ~find_colluders(rows, adversary_bound, 1 if weights is None else weights[rows.indexes], rng)
-        )
-        if config.collusion_filter
-        else rows
-    )
+    if not config.collusion_filter:
+        return rows
+    row_weights = np.ones(len(rows)) if weights is None else weights[rows.indexes]
+    return rows.reweight_rows(~find_colluders(rows, adversary_bound, row_weights, rng))

@@ -12,6 +12,8 @@ from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.weights import compute_parameter_digest, read_parameters
 
+_DEFAULT_ACTION_STD = 0.3
+
 
 def create_basis(policy_config: PolicyConfig, task: Task) -> BlockBasis:
     spec = PolicySpec(
@@ -23,7 +25,7 @@ def create_basis(policy_config: PolicyConfig, task: Task) -> BlockBasis:
         block_count=policy_config.block_count,
         lattice_step=policy_config.lattice_step,
         gradient_bits=policy_config.gradient_bits,
-        action_std=policy_config.action_std,
+        action_std=policy_config.action_std or getattr(task, "action_std", _DEFAULT_ACTION_STD),
     )
     if not policy_config.initial_weights:
         return BlockBasis(spec)

@@ -1,4 +1,4 @@
-"""The history filter: limits the pull of any group of agents that deviates in the same way round after round.
+"""The history filter: removes the pull of agents that deviate in the same way round after round.
 
 An honest gradient is mostly sampling noise, which averages out over an agent's submissions. A colluder's
 shift does not, so a shift that no single round can show separates the colluders' running sums from the rest.
@@ -10,31 +10,49 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.learning.metric import Metric, update_covariance
-from fleetgrad.learning.pursuit import TAIL_START, compute_tail_influences, find_group_tests
+from fleetgrad.learning.pursuit import find_group_tests
 from fleetgrad.learning.rows import ScaledRows
 
 DECAY = 0.9
-MAX_INFLUENCE = 0.4
-FLOOR = 1.0
+"""Of an agent's sum, at each of its submissions."""
 COALITION_FRACTION = 0.14
-COALITION_DISTANCE = 3.0
+COALITION_DISTANCE = 2.5
+"""A test finds a coalition if COALITION_FRACTION of the agents score above this; for a Gaussian, 0.6% do."""
 COALITION_LIMIT = 2.0
-COMPONENTS = 16
-REFINEMENTS = 3
-REFIT = 4
-DAMPING = 0.3
+"""Above this score on such a test, an agent's weight falls with the fourth power of the score."""
+MAX_NORM_RATIO = 1.6
+"""The same for the norm of an agent's sum, over the norm that independent residuals would give."""
 
+_MAX_COMPONENTS = 16
+_DAMPING = 0.3
+_REFIT_INTERVAL_ROUNDS = 4
 _MAX_TABLE_VALUES = 2**28
 _MAX_SAMPLE_SIZE = 3000
 _ROWS_PER_COMPONENT = 40
 
 
 class Residuals(NamedTuple):
-    """One round's accepted gradients as they entered the aggregate: whitened, clipped, centered, weighted."""
+    """One round's accepted gradients: whitened, clipped, centered, and weighted by staleness."""
 
     agent_indexes: IntArray
     rows: FloatArray
     weights: FloatArray
+
+
+class _Sums(NamedTuple):
+    """Decaying sums of the residuals of several agents."""
+
+    rows: FloatArray
+    variances: FloatArray
+    """Of each sum, over that of one residual."""
+    energies: FloatArray
+    """The squared norm of each sum if its residuals were orthogonal."""
+
+    def compute_repetition_weights(self) -> FloatArray:
+        """Return low weights for agents that repeat a gradient, which could also serve as decoy groups."""
+        squared_ratios = np.vecdot(self.rows, self.rows) / (self.energies + 1e-6)
+        weights: FloatArray = np.maximum(squared_ratios / MAX_NORM_RATIO**2, 1) ** -2
+        return weights
 
 
 def compute_residuals(rows: ScaledRows, agent_indexes: IntArray, weights: FloatArray) -> Residuals:
@@ -47,47 +65,35 @@ def compute_residuals(rows: ScaledRows, agent_indexes: IntArray, weights: FloatA
     return Residuals(agent_indexes[rows.indexes], residuals, weights)
 
 
-def compute_score_limits(scores: FloatArray) -> FloatArray:
-    """Return, per test, the largest cap on the scores that brings the tail influence within MAX_INFLUENCE."""
-    excesses = np.sort(np.maximum(scores - TAIL_START, 0), axis=1)
-    row_count = scores.shape[1]
-    influences = (excesses.cumsum(axis=1) + excesses * np.arange(row_count - 1, -1, -1)) / row_count
-    limits = [
-        np.interp(MAX_INFLUENCE, *pair, right=np.inf) for pair in zip(influences, excesses, strict=True)
-    ]
-    return TAIL_START + np.array(limits)
-
-
 class AgentHistory:
     """Each agent's decaying sum of residuals, in a table of bounded size. Agent i uses slot i % capacity."""
 
     def __init__(self, width: int) -> None:
         self._capacity = min(_MAX_TABLE_VALUES // width, 2**20)
-        self._sums = np.zeros((self._capacity, width), np.float16)
-        self._variances = np.zeros(self._capacity, np.float32)
+        self._table = _Sums(
+            np.zeros((self._capacity, width), np.float16), *np.zeros((2, self._capacity), np.float32)
+        )
         self._owners = np.full(self._capacity, -1)
         self._recent_slots: IntArray = np.zeros(0, np.int64)
         self._covariance: FloatArray = np.eye(width, dtype=np.float32)
         self._round_count = 0
         self._directions: FloatArray = np.zeros((0, width), np.float32)
         self._centers: FloatArray = np.zeros(0)
-        self._limits: FloatArray = np.zeros(0)
-        self._powers: FloatArray = np.zeros(0)
-        self.influence = 0.0
-        """The largest tail influence of any test."""
+        self.coalition_fraction = 0.0
+        """The largest fraction of recent agents above COALITION_DISTANCE on any test."""
 
     def compute_weights(self, residuals: Residuals) -> FloatArray:
         """Return a weight in (0, 1] per row, from the agent's history including that row. Stores nothing."""
-        sums, variances = self._add_residuals(residuals)
-        scores = self._directions @ sums.T / np.sqrt(variances) - self._centers[:, None]
-        weights: FloatArray = (np.maximum(scores / self._limits[:, None], 1) ** -self._powers[:, None]).min(
-            axis=0, initial=1
-        )
-        return weights.astype(np.float32)
+        sums = self._add_residuals(residuals)
+        scores = self._directions @ sums.rows.T / np.sqrt(sums.variances) - self._centers[:, None]
+        coalition_weights = (scores / COALITION_LIMIT).max(axis=0, initial=1) ** -4
+        weights: FloatArray = np.minimum(coalition_weights, sums.compute_repetition_weights())
+        return weights
 
     def record_round(self, residuals: Residuals) -> None:
         slots = residuals.agent_indexes % self._capacity
-        self._sums[slots], self._variances[slots] = self._add_residuals(residuals)
+        for column, values in zip(self._table, self._add_residuals(residuals), strict=True):
+            column[slots] = values
         self._owners[slots] = residuals.agent_indexes
         earlier_slots = self._recent_slots[~np.isin(self._recent_slots, slots)]
         self._recent_slots = np.concatenate([slots, earlier_slots])[: max(_MAX_SAMPLE_SIZE, len(slots))]
@@ -96,38 +102,38 @@ class AgentHistory:
 
     def change_block(self, transition: FloatArray) -> None:
         """Replace each sum by its best linear prediction in the next block, sum @ transition."""
-        slots = np.flatnonzero(self._owners >= 0)
+        slots, rows = np.flatnonzero(self._owners >= 0), self._table.rows
         for chunk in np.array_split(slots, 1 + len(slots) // _MAX_SAMPLE_SIZE):
-            self._sums[chunk] = self._sums[chunk].astype(np.float32) @ transition
+            rows[chunk] = rows[chunk].astype(np.float32) @ transition
         self._covariance = np.eye(len(transition), dtype=np.float32)
         self._round_count = 0
 
     def update_tests(self, rng: np.random.Generator) -> None:
-        """Fit the tests to the most recently seen agents, every REFIT rounds."""
+        """Every few rounds, search the most recently seen agents for coalitions."""
         slots = rng.permutation(self._recent_slots)[:_MAX_SAMPLE_SIZE]
-        component_count = min(COMPONENTS, len(slots) // _ROWS_PER_COMPONENT, len(self._covariance))
-        if self._round_count % REFIT or component_count == 0:
+        component_count = min(_MAX_COMPONENTS, len(slots) // _ROWS_PER_COMPONENT, len(self._covariance))
+        if self._round_count % _REFIT_INTERVAL_ROUNDS or component_count == 0:
             return
-        metric = Metric(self._covariance, DAMPING)
-        rows = metric.whiten_gradients(self._sums[slots].astype(np.float32))
-        scaled_rows = ScaledRows.from_scales(rows, self._variances[slots] ** -0.5)
-        tests = find_group_tests(
-            scaled_rows, component_count, rng, power_iterations=5, refinements=REFINEMENTS
-        )
+        sums = _Sums(*(column[slots].astype(np.float32) for column in self._table))
+        # After whitening by the covariance of single residuals, only persistent deviations stand out.
+        metric = Metric(self._covariance, _DAMPING)
+        scales = sums.compute_repetition_weights() / np.sqrt(sums.variances)
+        rows = ScaledRows.from_scales(metric.whiten_gradients(sums.rows), scales)
+        tests = find_group_tests(rows, component_count, rng, power_iterations=5, refinements=3)
         directions = metric.unwhiten_step(tests.directions)
         # A group's own states can be rare in the majority, whose spread then understates the noise.
-        noise = np.sqrt(np.vecdot(directions @ self._covariance, directions))
-        scales = np.maximum(FLOOR * noise, 1)
-        scores = tests.scores / scales[:, None]
-        self._directions, self._centers = directions / scales[:, None], tests.centers / scales
-        is_coalition = np.quantile(scores, 1 - COALITION_FRACTION, axis=1) > COALITION_DISTANCE
-        self._limits = np.where(is_coalition, COALITION_LIMIT, compute_score_limits(scores))
-        self._powers = np.where(is_coalition, 4, 1)
-        self.influence = float(compute_tail_influences(scores).max())
+        noise = np.maximum(np.vecdot(directions @ self._covariance, directions), 1) ** 0.5
+        fractions = (tests.scores > COALITION_DISTANCE * noise[:, None]).mean(axis=1)
+        is_coalition = fractions >= COALITION_FRACTION
+        self._directions = (directions / noise[:, None])[is_coalition]
+        self._centers = (tests.centers / noise)[is_coalition]
+        self.coalition_fraction = float(fractions.max())
 
-    def _add_residuals(self, residuals: Residuals) -> tuple[FloatArray, FloatArray]:
-        """Return the agents' sums after `residuals`, and each sum's variance over that of one row."""
+    def _add_residuals(self, residuals: Residuals) -> _Sums:
         slots = residuals.agent_indexes % self._capacity
         decays = np.float32(DECAY) * (self._owners[slots] == residuals.agent_indexes)
-        variances = np.maximum(decays**2 * self._variances[slots] + residuals.weights**2, 1)
-        return decays[:, None] * self._sums[slots] + residuals.rows, variances
+        return _Sums(
+            decays[:, None] * self._table.rows[slots] + residuals.rows,
+            np.maximum(decays**2 * self._table.variances[slots] + residuals.weights**2, 1),
+            decays**2 * self._table.energies[slots] + np.vecdot(residuals.rows, residuals.rows),
+        )

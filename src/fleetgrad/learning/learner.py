@@ -19,23 +19,27 @@ from fleetgrad.learning.history import AgentHistory, Residuals, compute_residual
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.metric import Metric, update_covariance
 from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.staleness import correct_staleness
+from fleetgrad.learning.staleness import SHORT_LAG, choose_knots, correct_staleness
 from fleetgrad.learning.trust_region import find_step_scale
 from fleetgrad.policy.basis import BlockBasis
 
 MAX_BLOCK_SIZE = 8192
 """The metric is a dense matrix over the active block."""
-MAX_NORM_RATIO = 2.0
+_MAX_NORM_RATIO = 2.0
 """Above this ratio of median to predicted norm, the simulator does not cover the fleet's states."""
-MIN_SIGNAL_RATIO = 0.8
-"""Corrective steps need an aggregate of this norm, relative to the sampling error of a plain mean."""
-DROP = 1
+_MIN_SIGNAL_RATIO = 1.25
+"""Corrective steps need a mean gradient of this norm, relative to its sampling error."""
+_PLAIN_MEAN_SCALE = 2 / 3
+"""The pessimistic aggregate is about this much shorter, so the same `step_size` is the best one for both."""
+_MAX_COEFFICIENT_CHANGE = 0.5
+"""The root mean square of one step. It bounds the download even where the policy's outputs barely change."""
 
 _STATE_FORMAT = struct.Struct("<BI8s")
 """Format version, steps taken, and the key of the step's `_Memory`."""
 _STATE_VERSION = 1
+_PREPARED_LAG = 32
 _MAX_UNCOMMITTED_STEPS = 2
-_NON_FINITE_REASON = "non-finite step: the learner's simulator returned a non-finite observation or reward"
+_NON_FINITE_REASON = "simulator fault: the learner's own simulator returned a non-finite observation"
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,7 @@ class _Memory:
 class _Aggregate(NamedTuple):
     mean: FloatArray
     """Whitened."""
+    plain_mean: FloatArray
     accepted: BoolArray
     residuals: Residuals | None = None
     mean_history_weight: float = 1.0
@@ -77,12 +82,15 @@ class NaturalGradientLearner:
         self._uncommitted: dict[bytes, _Memory] = {}
 
     def prepare_step(self, context: StepContext) -> None:
-        self._get_reference(context)
+        reference = self._get_reference(context)
+        if reference is not None and self._config.staleness == "control_variate":
+            for lag in choose_knots(min(_PREPARED_LAG, self._step_index)):
+                reference.get_base_outputs(lag)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         config, reference = self._config, self._get_reference(context)
-        no_change = np.zeros(self._basis.spec.block_size, np.int32)
         if reference is None:
+            no_change = np.zeros(self._basis.spec.block_size, np.int32)
             return StepResult(np.ones(len(batch.gradients), bool), no_change, pause_reason=_NON_FINITE_REASON)
         lags = context.parent_version - batch.base_versions
         gradients, weights = self._treat_staleness(reference, batch.gradients, lags)
@@ -92,7 +100,7 @@ class NaturalGradientLearner:
         norms = compute_row_norms(rows)
         norm_ratio = float(np.median(norms)) / metric.expected_norm
         clipped = None
-        if config.metric_repair and norm_ratio > MAX_NORM_RATIO:
+        if config.metric_repair and norm_ratio > _MAX_NORM_RATIO:
             scales = compute_clipping_scales(
                 norms, batch.adversary_bound, 0, config.false_rejection_probability
             )
@@ -104,20 +112,19 @@ class NaturalGradientLearner:
             norms = compute_row_norms(rows)
 
         aggregate = self._aggregate_rows(context, batch, rows, weights, metric)
-        sampling_error = (float(np.median(norms)) or metric.expected_norm) / len(rows) ** 0.5
-        signal_ratio = float(np.linalg.norm(aggregate.mean)) / sampling_error
-        step_count = config.corrective_steps if signal_ratio > MIN_SIGNAL_RATIO and clipped is None else 0
+        row_norm = max(float(np.median(norms)), metric.expected_norm / _MAX_NORM_RATIO)
+        sampling_error = row_norm * float(np.linalg.norm(weights) / weights.sum())
+        signal_ratio = float(np.linalg.norm(aggregate.plain_mean)) / sampling_error
+        is_correctable = signal_ratio > _MIN_SIGNAL_RATIO and clipped is None and np.median(lags) <= SHORT_LAG
         decay = max(config.min_step_fraction, 1 / (1 + self._step_index / config.step_decay_versions))
-        values = take_corrective_steps(
+        values, step_count = take_corrective_steps(
             aggregate.mean,
             metric,
-            reference.rollouts.compute_gradient_differences,
+            reference.rollouts.compute_gradients,
             rate=config.step_size * decay / reference.gradient_scale,
             max_increment_divergence=config.max_increment_divergence,
-            step_count=step_count,
+            max_step_count=config.corrective_steps if is_correctable else 0,
         )
-        if not np.isfinite(values).all():
-            return StepResult(aggregate.accepted, no_change, pause_reason=_NON_FINITE_REASON)
         target, divergence = self._limit_step(reference, values, int(np.median(lags)))
         delta = np.rint(target).astype(np.int32)
 
@@ -129,7 +136,7 @@ class NaturalGradientLearner:
         diagnostics = {
             "norm_ratio": norm_ratio,
             "metric_repaired": float(clipped is not None),
-            "group_influence": self._history.influence,
+            "coalition_fraction": self._history.coalition_fraction,
             "mean_history_weight": aggregate.mean_history_weight,
             "signal_ratio": signal_ratio,
             "corrective_steps": float(step_count),
@@ -156,7 +163,8 @@ class NaturalGradientLearner:
     ) -> _Aggregate:
         config = self._config
         if not self._is_defended:
-            return _Aggregate(weights @ rows / weights.sum(), np.ones(len(rows), bool))
+            mean = weights @ rows / weights.sum()
+            return _Aggregate(_PLAIN_MEAN_SCALE * mean, mean, np.ones(len(rows), bool))
         rng = np.random.default_rng([self._seed, context.parent_version, 1])
         kept = filter_gradients(rows, batch.adversary_bound, config, rng, metric.expected_norm, weights)
         residuals = compute_residuals(kept, batch.agent_indexes, weights) if config.history_filter else None
@@ -164,13 +172,13 @@ class NaturalGradientLearner:
             np.ones(len(kept)) if residuals is None else self._history.compute_weights(residuals)
         )
         kept_weights = weights[kept.indexes]
-        mean = compute_pessimistic_mean(
-            kept.reweight_rows(kept_weights * history_weights),
-            int(DROP * batch.adversary_bound) if config.pessimistic_aggregate else 0,
-        )
+        weighted = kept.reweight_rows(kept_weights * history_weights / kept_weights[kept_weights > 0].mean())
+        if config.pessimistic_aggregate:
+            mean = compute_pessimistic_mean(weighted, batch.adversary_bound)
+        else:
+            mean = _PLAIN_MEAN_SCALE * weighted.mean
         accepted = np.isin(np.arange(len(rows)), kept.indexes)
-        mean = mean / kept_weights[kept_weights > 0].mean()
-        return _Aggregate(mean, accepted, residuals, float(history_weights.mean()))
+        return _Aggregate(mean, weighted.mean, accepted, residuals, float(history_weights.mean()))
 
     def _limit_step(
         self, reference: Reference, values: FloatArray, median_lag: int
@@ -189,7 +197,10 @@ class NaturalGradientLearner:
             return reference.parameters + basis.expand(rounded, reference.context.block_index)
 
         base_outputs = reference.get_base_outputs(median_lag)
-        scale, divergence = find_step_scale(reference.states, create_parameters, base_outputs, self._config)
+        max_scale = _MAX_COEFFICIENT_CHANGE / max(float(np.sqrt(np.mean(values**2))), _MAX_COEFFICIENT_CHANGE)
+        scale, divergence = find_step_scale(
+            reference.states, create_parameters, base_outputs, max_scale, self._config
+        )
         return get_target(scale), divergence
 
     def _get_reference(self, context: StepContext) -> Reference | None:

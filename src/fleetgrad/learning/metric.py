@@ -15,8 +15,8 @@ _MIN_COVARIANCE_WEIGHT = 0.02
 class Metric:
     """A damped matrix F + ridge I = L L^T. A gradient g whitens to L^-1 g, and a step s to L^T s.
 
-    `damping` and `noise` are fractions of the mean eigenvalue of F. `noise` is the variance that encoding adds
-    to each coefficient of a gradient; the ridge is their sum.
+    The ridge is `damping` plus `noise`, the variance that encoding adds to each coefficient of a gradient.
+    Both are fractions of the mean eigenvalue of F.
     """
 
     def __init__(self, fisher: FloatArray, damping: float, noise: float = 0.0) -> None:

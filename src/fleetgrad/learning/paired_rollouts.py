@@ -1,7 +1,5 @@
 """The change of the policy gradient over a step, according to the learner's own simulator."""
 
-from functools import cached_property
-
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
@@ -13,7 +11,7 @@ from fleetgrad.learning.trajectories import Trajectories, run_episodes
 from fleetgrad.policy.basis import BlockBasis
 
 _PAIRS_PER_MEMBER = 8
-PAIRED_STEP_COUNT = 6144
+_STEP_COUNT = 6144
 
 
 class PairedRollouts:
@@ -35,21 +33,14 @@ class PairedRollouts:
     ) -> None:
         self._basis, self._task, self._config = basis, task, config
         self._parameters, self._block_index = parameters, block_index
-        member_count = 2 * max(1, round(PAIRED_STEP_COUNT / (4 * _PAIRS_PER_MEMBER * episode_length)))
+        member_count = 2 * max(1, round(_STEP_COUNT / (4 * _PAIRS_PER_MEMBER * episode_length)))
         self._member_indexes = rng.integers(2**31, size=member_count).repeat(2 * _PAIRS_PER_MEMBER)
         self._episode_seeds = np.tile(rng.integers(2**31, size=(member_count, _PAIRS_PER_MEMBER)), 2).ravel()
         self._noise_seed = int(rng.integers(2**63))
 
-    def compute_gradient_differences(self, values: FloatArray) -> FloatArray:
-        """Return two independent estimates of the change of a member's gradient after a step of `values`."""
+    def compute_gradients(self, values: FloatArray) -> FloatArray:
+        """Return two independent estimates of a member's gradient after a step of `values`."""
         parameters = self._parameters + self._basis.expand(values, self._block_index)
-        return self._compute_gradients(parameters) - self._reference_gradients
-
-    @cached_property
-    def _reference_gradients(self) -> FloatArray:
-        return self._compute_gradients(self._parameters)
-
-    def _compute_gradients(self, parameters: FloatArray) -> FloatArray:
         batch = self._task.start_episodes("simulator", self._member_indexes, self._episode_seeds)
         rng = np.random.default_rng(self._noise_seed)
         episodes = run_episodes(self._basis.spec, parameters, batch, self._task.horizon, rng)

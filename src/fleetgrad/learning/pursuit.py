@@ -7,7 +7,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.rows import ScaledRows
 
-TAIL_START = 1.5
+_TAIL_START = 1.5
 """In standard deviations of the majority."""
 
 _GROUP_FRACTIONS = (0.1, 0.2)
@@ -27,9 +27,9 @@ class GroupTests(NamedTuple):
     """Of the rows that the tests were fitted on, with shape (tests, rows)."""
 
 
-def compute_tail_influences(scores: FloatArray) -> FloatArray:
-    """Return how far the part of the scores above TAIL_START moves their mean. It is 0.03 for a Gaussian."""
-    influences: FloatArray = np.maximum(scores - TAIL_START, 0).mean(axis=-1)
+def _compute_tail_influences(scores: FloatArray) -> FloatArray:
+    """Return how far the part of the scores above _TAIL_START moves their mean. It is 0.03 for a Gaussian."""
+    influences: FloatArray = np.maximum(scores - _TAIL_START, 0).mean(axis=-1)
     return influences
 
 
@@ -54,7 +54,9 @@ def find_group_tests(
     combinations, centers = _pursue_groups(coordinates[:, sample], None)
     for _ in range(refinements):
         scores = combinations @ coordinates
-        memberships = _center(scores >= np.quantile(scores, 1 - max(_GROUP_FRACTIONS), axis=1, keepdims=True))
+        memberships = _center(
+            1.0 * (scores >= np.quantile(scores, 1 - max(_GROUP_FRACTIONS), axis=1, keepdims=True))
+        )
         group_directions = rows.combine_rows(memberships / np.linalg.norm(memberships[0]).clip(1))
         directions = np.vstack([directions[:component_count], group_directions])
         coordinates = np.vstack([coordinates[:component_count], rows.project_rows(group_directions)])
@@ -92,8 +94,8 @@ def _pursue_groups(
         tests.append(means)
     units = np.vstack(tests)
     scores = units @ whitened
-    centers, scales = _estimate_majority(scores)
-    order = np.argsort(-compute_tail_influences((scores - centers[:, None]) / scales[:, None]))
+    centers, scales = estimate_majority(scores)
+    order = np.argsort(-_compute_tail_influences((scores - centers[:, None]) / scales[:, None]))
     selected: list[int] = []
     for index in order:
         if len(selected) < _TEST_COUNT and not (units[selected] @ units[index] > _MAX_CORRELATION).any():
@@ -102,7 +104,7 @@ def _pursue_groups(
     return combinations, combinations @ coordinates.mean(axis=1) + (centers / scales)[selected]
 
 
-def _estimate_majority(scores: FloatArray) -> tuple[FloatArray, FloatArray]:
+def estimate_majority(scores: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return the center and the standard deviation of the majority in each row of unit-variance `scores`.
 
     They start from the shortest interval that holds 60% of the scores, which spans 1.683 standard deviations

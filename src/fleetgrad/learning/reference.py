@@ -12,9 +12,8 @@ from fleetgrad.learning.states import ReferenceStates
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_relative_noise
 
-INITIAL_DAMPING = 1.0
-DAMPING_STEPS = 5
-
+_INITIAL_DAMPING = 1.0
+_DAMPING_DECAY_STEPS = 5
 _STATE_COUNT = 1024
 _MAX_STATE_BATCHES = 4
 _MIN_FISHER_WEIGHT = 0.15
@@ -38,10 +37,11 @@ class Reference:
         previous: "Reference | None",
         rng: np.random.Generator,
     ) -> None:
-        self._basis, self.context = basis, context
+        self._basis = basis
+        self.context: StepContext = context
         self.parameters: FloatArray = self._reconstruct_version(context.parent_version)
         # Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue.
-        self._damping = config.damping + INITIAL_DAMPING / (1 + step_index / DAMPING_STEPS)
+        self._damping = config.damping + _INITIAL_DAMPING / (1 + step_index / _DAMPING_DECAY_STEPS)
         self.episode_length: float = previous.episode_length if previous else float(task.horizon)
         fisher_weight = 1.0
         if previous and previous.context.block_index == context.block_index:
@@ -51,15 +51,13 @@ class Reference:
         batches = []
         for _ in range(round(_MAX_STATE_BATCHES * fisher_weight)):
             batches.append(
-                ReferenceStates(
-                    basis, task, self.parameters, context.block_index, _STATE_COUNT, self.episode_length, rng
-                )
+                ReferenceStates(basis, task, self.parameters, _STATE_COUNT, self.episode_length, rng)
             )
             self.episode_length = batches[-1].mean_episode_length
         self.states: ReferenceStates = batches[-1]
         fisher = np.zeros((basis.spec.block_size,) * 2, np.float32)
         for states in batches:
-            fisher += states.compute_fisher()
+            fisher += states.compute_fisher(context.block_index, context.block_index)
         fisher *= fisher_weight / len(batches)
         if previous and fisher_weight < 1:
             fisher += (1 - fisher_weight) * previous.metric.fisher
@@ -70,7 +68,9 @@ class Reference:
         self.transition: FloatArray | None = None
         """After a rotation, predicts a whitened gradient in the active block from one in the block before."""
         if previous and previous.context.block_index != context.block_index:
-            cross = np.mean([s.compute_cross_fisher(previous.context.block_index) for s in batches], axis=0)
+            cross = np.mean(
+                [s.compute_fisher(previous.context.block_index, context.block_index) for s in batches], axis=0
+            )
             self.transition = previous.metric.whiten_gradients(self.metric.whiten_gradients(cross).T).T
 
         self.rollouts = PairedRollouts(
@@ -78,7 +78,7 @@ class Reference:
         )
         self.gradient_scale: float = (self.episode_length * config.episodes_per_gradient) ** 0.5
         """A whitened gradient over its mean normalized advantage: the square root of its step count."""
-        self._base_outputs = {0: self.states.outputs}
+        self._base_outputs: dict[int, FloatArray] = {0: self.states.outputs}
 
     def create_metric(self, fisher: FloatArray) -> Metric:
         return Metric(fisher, self._damping, get_relative_noise(self._basis.spec))
@@ -89,6 +89,21 @@ class Reference:
             parameters = self._reconstruct_version(self.context.parent_version - lag)
             self._base_outputs[lag] = self.states.compute_outputs(parameters)
         return self._base_outputs[lag]
+
+    def compute_displacement(self, lag: int) -> FloatArray:
+        """Return the Fisher matrix times the change of the coefficients over the last `lag` versions."""
+        context, states = self.context, self.states
+        parent = context.history.get_coefficients(context.parent_version)
+        deltas = parent.compute_deltas_from(context.history.get_coefficients(context.parent_version - lag))
+        displacement = np.zeros(parent.block_size, np.float32)
+        for block_index, delta in deltas.items():
+            values = delta.astype(np.float32) * self._basis.spec.lattice_step
+            if block_index == context.block_index:
+                displacement += self.metric.fisher @ values
+            else:
+                shifts = states.get_fisher_factors(block_index) @ values
+                displacement += shifts @ states.get_fisher_factors(context.block_index)
+        return displacement
 
     def _reconstruct_version(self, version: int) -> FloatArray:
         return self._basis.reconstruct(self.context.history.get_coefficients(version))

@@ -7,11 +7,11 @@ import numpy as np
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.learning.reference import Reference
 
-TRUSTED_DIVERGENCE = 0.03
-CURVATURE = 0.1
-"""The assumed fall of the mean normalized advantage per unit of distance in the Fisher metric."""
 SHORT_LAG = 4
-"""A short delay cannot destabilize training, so the correction has half its strength at this lag."""
+"""A short delay cannot destabilize training, so the control variate has half its strength at this lag."""
+_CURVATURE = 0.1
+"""The assumed fall of the mean normalized advantage per unit of distance in the Fisher metric."""
+_TRUSTED_DIVERGENCE = 0.03
 
 
 def correct_staleness(
@@ -21,30 +21,28 @@ def correct_staleness(
 
     The control variate takes the objective's Hessian to be a negative multiple of the Fisher matrix.
     """
-    states, max_lag = reference.states, reference.context.parent_version
-
-    def compute_displacement(lag: int) -> FloatArray:
-        return states.compute_displacement(reference.get_base_outputs(lag))
+    states = reference.states
 
     def compute_distance(lag: int) -> float:
         return float(np.sqrt(states.compute_divergence(reference.get_base_outputs(lag), states.outputs)))
 
-    corrected = interpolate_by_lag(compute_displacement, lags, max_lag)
-    corrected *= (-CURVATURE * reference.gradient_scale * lags / (lags + SHORT_LAG))[:, None].astype(
-        np.float32
-    )
+    strengths = _CURVATURE * reference.gradient_scale * lags / (lags + SHORT_LAG)
+    corrected = interpolate_by_lag(reference.compute_displacement, lags)
+    corrected *= -strengths.astype(np.float32)[:, None]
     corrected += gradients
-    return corrected, compute_relevance_weights(interpolate_by_lag(compute_distance, lags, max_lag) ** 2)
+    return corrected, compute_relevance_weights(interpolate_by_lag(compute_distance, lags) ** 2)
 
 
-def interpolate_by_lag(
-    compute_value: Callable[[int], FloatArray | float], lags: IntArray, max_lag: int
-) -> FloatArray:
-    """Return one row per lag, linear between lags 0, 1, 2, 4, ... and `max_lag`: a logarithmic cost."""
-    powers = [2**exponent for exponent in range(max(int(lags.max()) - 1, 0).bit_length() + 1)]
-    knots = np.unique(np.minimum([0, *powers], max_lag))
+def choose_knots(largest_lag: int) -> list[int]:
+    """Return the lags 0, 1, 2, 4, ... and `largest_lag`. An older version may not exist after a restore."""
+    return sorted({0, largest_lag, *(2**exponent for exponent in range(largest_lag.bit_length()))})
+
+
+def interpolate_by_lag(compute_value: Callable[[int], FloatArray | float], lags: IntArray) -> FloatArray:
+    """Return one value per lag, linear between the knots, so that the cost is logarithmic in the lag."""
+    knots = choose_knots(int(lags.max()))
     weights = np.array([np.interp(lags, knots, indicator) for indicator in np.eye(len(knots))], np.float32)
-    values: FloatArray = weights.T @ np.array([compute_value(lag) for lag in knots.tolist()], np.float32)
+    values: FloatArray = weights.T @ np.array([compute_value(lag) for lag in knots], np.float32)
     return values
 
 
@@ -54,6 +52,6 @@ def compute_relevance_weights(divergences: FloatArray) -> FloatArray:
     A first-order correction fails for a base that behaves very differently, as in the first minutes. Every
     row up to the median divergence has weight one, so claiming a newer base earns nothing more.
     """
-    ratios = (TRUSTED_DIVERGENCE + np.median(divergences)) / (TRUSTED_DIVERGENCE + divergences)
+    ratios = (_TRUSTED_DIVERGENCE + np.median(divergences)) / (_TRUSTED_DIVERGENCE + divergences)
     weights: FloatArray = np.minimum(ratios, 1) ** 2
     return weights

@@ -18,7 +18,6 @@ class ReferenceStates:
         basis: BlockBasis,
         task: Task,
         parameters: FloatArray,
-        block_index: int,
         state_count: int,
         expected_episode_length: float,
         rng: np.random.Generator,
@@ -33,27 +32,19 @@ class ReferenceStates:
         steps = tuple(rng.permutation(np.argwhere(episodes.active))[:state_count].T)
         self._activations = [values[steps] for values in (episodes.observations, *episodes.activations)]
         self.outputs = self._activations[-1]
-        self._output_factors = self._head.draw_fisher_factors(self.outputs, rng) / len(self.outputs) ** 0.5
-        self._deltas = backpropagate(
-            split_layers(basis.spec, parameters), self._activations, self._output_factors
-        )
-        self._factors = basis.project_samples(self._activations, self._deltas, block_index)
+        output_factors = self._head.draw_fisher_factors(self.outputs, rng) / len(self.outputs) ** 0.5
+        self._deltas = backpropagate(split_layers(basis.spec, parameters), self._activations, output_factors)
+        self._factors: dict[int, FloatArray] = {}
 
-    def compute_fisher(self) -> FloatArray:
-        """Return the Fisher matrix of the active block on these states."""
-        return self._factors.T @ self._factors
+    def get_fisher_factors(self, block_index: int) -> FloatArray:
+        """Return one row per state. factors(a)^T factors(b) estimates the Fisher matrix of two blocks."""
+        if block_index not in self._factors:
+            factors = self._basis.project_samples(self._activations, self._deltas, block_index)
+            self._factors[block_index] = factors
+        return self._factors[block_index]
 
-    def compute_cross_fisher(self, block_index: int) -> FloatArray:
-        """Return the part of the Fisher matrix with rows in `block_index` and columns in the active block."""
-        return self._basis.project_samples(self._activations, self._deltas, block_index).T @ self._factors
-
-    def compute_displacement(self, base_outputs: FloatArray) -> FloatArray:
-        """Return the Fisher matrix times the change from a base policy, measured in the outputs.
-
-        The change is exact, so the base may differ in any block and by any distance.
-        """
-        shifts: FloatArray = np.vecdot(self._output_factors, self.outputs - base_outputs)
-        return shifts @ self._factors
+    def compute_fisher(self, row_block_index: int, column_block_index: int) -> FloatArray:
+        return self.get_fisher_factors(row_block_index).T @ self.get_fisher_factors(column_block_index)
 
     def compute_outputs(self, parameters: FloatArray) -> FloatArray:
         """Return another policy's outputs on these states."""

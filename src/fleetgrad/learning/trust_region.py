@@ -13,15 +13,16 @@ def find_step_scale(
     states: ReferenceStates,
     create_parameters: Callable[[float], FloatArray],
     base_outputs: FloatArray,
+    max_scale: float,
     config: LearningConfig,
 ) -> tuple[float, float]:
-    """Return (a scale in [0, 1], the divergence of `create_parameters(scale)` from the reference policy).
+    """Return (a scale up to `max_scale`, the divergence of `create_parameters(scale)` from the reference policy).
 
     The policy stays within `max_step_divergence` of the reference, and within `max_drift_divergence` of
     `base_outputs` or no further from them than the reference is. A non-finite divergence fails both.
     """
     max_drift = max(config.max_drift_divergence, states.compute_divergence(base_outputs, states.outputs))
-    scale = 1.0
+    scale = max_scale
     for _ in range(_MAX_TRIALS):
         outputs = states.compute_outputs(create_parameters(scale))
         divergence = states.compute_divergence(states.outputs, outputs)

@@ -28,7 +28,7 @@ def get_encoded_size(spec: PolicySpec) -> int:
 
 
 def get_relative_noise(spec: PolicySpec) -> float:
-    """Return the error variance over the variance of Gaussian values, whose group bound is about 2.7 sigma."""
+    """Return the error variance for unit Gaussian values, whose group bound is near 2.7 sigma."""
     step = 2 * 2.7 / (2**spec.gradient_bits - 1)
     return float(step**2 / 12)
 

@@ -50,6 +50,8 @@ class BuildingTask:
     action_size = 1
     action_kind: ActionKind = "continuous"
     horizon = HOUR_COUNT
+    action_std = 0.15
+    """Exploration noise of 0.75 K. More biases the deployed policy away from the comfort limit."""
 
     def __init__(self, config: EnvironmentConfig) -> None:
         self._config = config
