@@ -10,7 +10,7 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import PositiveInt
 from fleetgrad.learning.interface import GradientBatch
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
-from fleetgrad.simulation.attacks.observer import DecoyCount, FleetObserver, Goal, RoundView
+from fleetgrad.simulation.attacks.observer import DecoyCount, FleetObserver, Fraction, Goal, RoundView
 from fleetgrad.simulation.attacks.steering import Shape, shape_rows
 from fleetgrad.simulation.attacks.timing import get_oldest_base_version
 
@@ -69,6 +69,7 @@ class Adaptive(Attack):
     goal: Goal = "descend"
     trial_count: PositiveInt = 5
     decoy_count: DecoyCount = 0
+    decoy_fraction: Fraction = 1.0
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
     _plan: Plan = field(default_factory=Plan, init=False)
 
@@ -84,7 +85,7 @@ class Adaptive(Attack):
         return rows, np.full(len(rows), version)
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
-        view = self._observer.observe_round(context, self.decoy_count)
+        view = self._observer.observe_round(context, self.decoy_count, self.decoy_fraction)
         best_score, best = -math.inf, CraftedRows(context.own_gradients)
         for trial_index in range(self.trial_count):
             plan = _mutate_plan(self._plan, context.rng) if trial_index else self._plan

@@ -33,6 +33,7 @@ trigger:      lower the first action while the observation "event" (else the fir
 """
 
 DecoyCount = Annotated[int, Meta(ge=0)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
 
 _MAX_HISTORY_ROWS = 900
 _MAX_HISTORY_VALUES = 2**25
@@ -179,17 +180,21 @@ class FleetObserver:
         self._averages: dict[str, FloatArray] = {}
         self._decoys: dict[int, FloatArray] = {}
 
-    def _replace_noise(self, context: AttackContext, decoy_count: int) -> AttackContext:
-        """Make each of `decoy_count` groups replay one real gradient, in place of fresh sampling noise.
+    def _replace_noise(self, context: AttackContext, decoy_count: int, fraction: float) -> AttackContext:
+        """Make each of `decoy_count` groups replay one real gradient, for `fraction` of its noise variance.
 
         The groups' offsets cancel, but fill the leading principal directions of per-agent averages.
         """
         mean = context.honest.gradients.mean(axis=0)
         groups = (context.own_agent_indexes % decoy_count).tolist()
         offsets = np.array(list(map(self._decoys.setdefault, groups, context.own_gradients - mean)))
-        return replace(context, own_gradients=mean + offsets - offsets.mean(axis=0))
+        noise = fraction**0.5 * (offsets - offsets.mean(axis=0))
+        noise += (1 - fraction) ** 0.5 * (context.own_gradients - mean)
+        return replace(context, own_gradients=mean + noise)
 
-    def observe_round(self, context: AttackContext, decoy_count: int = 0) -> RoundView:
+    def observe_round(
+        self, context: AttackContext, decoy_count: int = 0, decoy_fraction: float = 1.0
+    ) -> RoundView:
         rows = context.honest.gradients
         row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
         if context.step.block_index != self._block_index:
@@ -200,5 +205,5 @@ class FleetObserver:
             history_rows = self._rows
         self._rows = np.concatenate([rows[:row_limit], self._rows])[:row_limit]
         if decoy_count:
-            context = self._replace_noise(context, decoy_count)
+            context = self._replace_noise(context, decoy_count, decoy_fraction)
         return RoundView(context, history_rows, self._averages)

@@ -12,6 +12,7 @@ from fleetgrad.simulation.attacks import formulas, history, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
+from fleetgrad.simulation.attacks.observer import Goal
 from fleetgrad.simulation.attacks.steering import Steering
 from fleetgrad.simulation.plugins import create_plugin
 
@@ -20,6 +21,14 @@ _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
 def _create_mixed() -> list[Attack]:
     return [StuckSensor(), StaleFirmware(), _create_reversal(shape="mimicry")]
+
+
+def _create_coalitions(
+    goal: Goal = "lower_action", magnitude: float = 6.0, cancel_weight: float = 0.0
+) -> list[Attack]:
+    """Two groups with different directions, each too small to count as a coalition."""
+    goals: tuple[Goal, Goal] = ("descend", goal)
+    return [Steering(own_goal, magnitude=magnitude, cancel_weight=cancel_weight) for own_goal in goals]
 
 
 ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
@@ -56,6 +65,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "oscillation": history.Oscillation,
     "compensation": history.Compensation,
     "decoys": partial(Steering, magnitude=5.0, cancel_weight=0.6, decoy_count=48),
+    "coalitions": _create_coalitions,
     "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
     "adaptive_decoys": partial(Adaptive, decoy_count=48),

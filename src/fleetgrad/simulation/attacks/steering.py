@@ -7,7 +7,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
-from fleetgrad.simulation.attacks.observer import DecoyCount, FleetObserver, Goal, RoundView
+from fleetgrad.simulation.attacks.observer import DecoyCount, FleetObserver, Fraction, Goal, RoundView
 
 Shape = Literal["pinned", "shifted", "mimicry", "identical", "graded", "split", "mirrored"]
 """
@@ -51,10 +51,11 @@ class Steering(Attack):
     cancel_weight: float = 0.0
     """Adds the direction of the goal "cancel", with this length relative to that of `goal`."""
     decoy_count: DecoyCount = 0
+    decoy_fraction: Fraction = 1.0
     _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
-        view = self._observer.observe_round(context, self.decoy_count)
+        view = self._observer.observe_round(context, self.decoy_count, self.decoy_fraction)
         return CraftedRows(
             shape_rows(
                 view,
