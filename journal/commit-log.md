@@ -9,7 +9,7 @@ to a dead leader is never resent.
 |---|---|---|
 | An append is one transaction: compare the head, then put, or else read the entry back | Read back in a second request | Repeating the call is then the whole resolution of an ambiguous timeout |
 | Compare values | Compare revisions | The head's value is its meaning, and needs no extra state in the caller |
-| Confirm the head with a transaction whose unused branch has a put | Put a dummy key | Both go through Raft. This one creates no revision (`test_confirmation_goes_through_raft_and_stores_nothing`) |
+| Confirm the head with a transaction whose unused branch has a delete | Put a dummy key | Both go through Raft. This one works over the quota, and creates no revision (`test_confirmation_goes_through_raft_and_stores_nothing`) |
 | Start another attempt every 0.2 s, and keep the earlier ones | One attempt at a time with a timeout | A short timeout starves a slow cluster, and a long one delays failover; see below |
 | CRC-32 on every value | Trust etcd | etcd does not checksum its database file. A changed byte in the newest entry has no successor to expose it |
 | Use only the local member | Fail over to a peer's member | A replica that may not vote then cannot answer either, with no further rule |

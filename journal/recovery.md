@@ -36,9 +36,27 @@ A rejoin took 2.1 to 3.5 s in 13 of 25 trials, and 7.9 to 10.1 s in the others. 
 lost the new member's first registration proposal while it installed a snapshot, and retried after 6 s. Commits continue
 meanwhile, so this was left alone.
 
-**Unexplained.** On overloaded machines, 3 of about 55 rejoins never finished: etcd ran, logged no error and never served.
-It did not recur in about 170 rejoins under lighter load. The supervisor now restarts a member that stays out of the
-others' quorum for 15 s, and an unfinished rejoin then starts again under a new identity.
+## A damaged key-value database
+
+**The symptom, and a wrong fix.** Fault campaigns showed 3 of about 55 rejoins that never finished. About 170 rejoins with
+only empty and copied disks did not reproduce it, so a watchdog was added to retry. The cause was on another replica: all three
+followed damage to a peer's `member/snap/db`. A truncated file let that member start and lead, but every snapshot it sent failed.
+
+**The real defect was worse.** With random bytes in that file, 8 of 12 campaigns failed. One served an old version for 60 s, and one
+forked the log. The member's Raft log was intact, but it applied the log to a different state, and its replica believed it.
+The design had assumed that etcd either detects damage or crashes, and that value checksums cover the rest. A missing key has no
+checksum. The archiver even initialized the log again when it found no head.
+
+| Option | Verdict |
+|---|---|
+| Always rejoin when the others have a quorum | Each restart would discard a good disk. One real failure in the next seconds would then need a restore |
+| Parse and check the file before the start | Depends on etcd's internal format, and misses a well-formed wrong state |
+| Ask a majority of members for every answer | Three Raft writes per confirmation, on the request path |
+| etcd's `hashkv` and its startup check | Inconclusive when members are at different revisions or compactions; the startup check passed a diverged member in an earlier trial |
+| Compare keys and revisions after each start, and gate the clients (chosen) | No cost per request but two reads of a small file |
+
+The gate is a file with a token, read before and after each request, so that an answer from a newer, unverified process is discarded.
+The archives are the second witness: they catch damage that a snapshot has copied to a majority.
 
 ## Without a quorum
 

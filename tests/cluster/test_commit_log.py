@@ -129,8 +129,8 @@ def test_etcd_shrinks_and_clears_its_quota_alarm_after_a_backlog(cluster):
     cluster.wait_for_report("replica-0", lambda report: report.etcd_database_bytes > 60e6)
     alarm = {"action": "ACTIVATE", "memberID": str(cluster.get_member_id("replica-0")), "alarm": "NOSPACE"}
     cluster.call_log("replica-0", lambda log: log.etcd.call("maintenance/alarm", alarm, dict))
-    for name in cluster.names[1:]:
-        cluster.signal_process(name, "archiver", signal.SIGCONT)
+    cluster.kill_replicas(*cluster.names)
+    cluster.start_replicas(*cluster.names)
     for name in cluster.names:
         cluster.wait_for_report(name, lambda report: 0 < report.etcd_database_bytes < 40e6)
     cluster.assert_recovered()

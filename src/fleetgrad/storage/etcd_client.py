@@ -96,7 +96,7 @@ class MemberStatus(msgspec.Struct, rename="camel"):
 def build_get(key: bytes, end_key: bytes = b"", limit: int = 0, keys_only: bool = False) -> Operation:
     """Read `key`, or the keys in [`key`, `end_key`).
 
-    A transaction with a put in either branch goes through Raft, so its reads are linearizable. Any other
+    A transaction with a write in either branch goes through Raft, so its reads are linearizable. Any other
     transaction reads the member's local state, which is committed but can be stale.
     """
     request = {"key": key, "range_end": end_key, "limit": limit, "keys_only": keys_only, "serializable": True}
@@ -114,7 +114,7 @@ def build_put(key: bytes, value: bytes) -> Operation:
     return {"request_put": {"key": key, "value": value}}
 
 
-def build_delete(key: bytes, end_key: bytes) -> Operation:
+def build_delete(key: bytes, end_key: bytes = b"") -> Operation:
     return {"request_delete_range": {"key": key, "range_end": end_key}}
 
 
@@ -142,11 +142,12 @@ class EtcdClient:
         """Run read operations on a state that includes every write committed before this call.
 
         etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable read with stale data after a process
-        pause. The put below is never executed, but its presence sends the transaction through Raft.
+        pause. The delete below is never executed, but its presence sends the transaction through Raft.
+        Unlike a put, it is also accepted while etcd is over its quota.
         """
         comparison = build_comparison(_ABSENT_KEY, None)
         return await self.run_transaction(
-            comparison, operations, [build_put(_ABSENT_KEY, b"")], timeout_seconds
+            comparison, operations, [build_delete(_ABSENT_KEY)], timeout_seconds
         )
 
     async def run_transaction(

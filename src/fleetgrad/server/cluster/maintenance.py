@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.archiver import Archiver
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES
 from fleetgrad.storage.etcd_client import EtcdError
 
 _INTERVAL_SECONDS = 2.0
@@ -44,7 +45,10 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
         await asyncio.sleep(_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
         try:
             status = await etcd.get_status()
-            if status.db_size - status.db_size_in_use > max(_MIN_RECLAIMABLE_BYTES, status.db_size_in_use):
+            bounds = await archiver.log.read_bounds()
+            # etcd updates `db_size_in_use` only after later writes, which a quota alarm prevents.
+            live_bytes = min(status.db_size_in_use, (bounds.head_index - bounds.trim_index) * MAX_ENTRY_BYTES)
+            if status.db_size - live_bytes > max(_MIN_RECLAIMABLE_BYTES, live_bytes):
                 await etcd.defragment_database()
             revision, previous_revision = previous_revision, status.header.revision
             if status.leader == status.header.member_id:
