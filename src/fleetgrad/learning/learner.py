@@ -19,6 +19,7 @@ from fleetgrad.learning.history import AgentHistory, Residuals, compute_residual
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.metric import Metric, update_covariance
 from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.schedule import Schedule
 from fleetgrad.learning.staleness import SHORT_LAG, choose_knots, correct_staleness
 from fleetgrad.learning.trust_region import find_step_scale
 from fleetgrad.policy.basis import BlockBasis
@@ -34,9 +35,9 @@ _PLAIN_MEAN_SCALE = 2 / 3
 _MAX_COEFFICIENT_CHANGE = 0.5
 """The root mean square of one step. It bounds the download even where the policy's outputs barely change."""
 
-_STATE_FORMAT = struct.Struct("<BI8s")
-"""Format version, steps taken, and the key of the step's `_Memory`."""
-_STATE_VERSION = 1
+_STATE_FORMAT = struct.Struct("<BIf8s")
+"""Format version, the `Schedule`, and the key of the step's `_Memory`."""
+_STATE_VERSION = 2
 _PREPARED_LAG = 32
 _MAX_UNCOMMITTED_STEPS = 2
 _NON_FINITE_REASON = "simulator fault: the learner's own simulator returned a non-finite observation"
@@ -77,14 +78,14 @@ class NaturalGradientLearner:
         self._history = AgentHistory(basis.spec.block_size)
         self._context_key: tuple[int, int, bytes, bytes] | None = None
         self._reference: Reference | None = None
-        self._step_index = 0
+        self._schedule = Schedule()
         self._memory = _Memory()
         self._uncommitted: dict[bytes, _Memory] = {}
 
     def prepare_step(self, context: StepContext) -> None:
         reference = self._get_reference(context)
         if reference is not None and self._config.staleness == "control_variate":
-            for lag in choose_knots(min(_PREPARED_LAG, self._step_index)):
+            for lag in choose_knots(min(_PREPARED_LAG, self._schedule.step_index)):
                 reference.get_base_outputs(lag)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
@@ -93,6 +94,7 @@ class NaturalGradientLearner:
             no_change = np.zeros(self._basis.spec.block_size, np.int32)
             return StepResult(np.ones(len(batch.gradients), bool), no_change, pause_reason=_NON_FINITE_REASON)
         lags = context.parent_version - batch.base_versions
+        median_lag = int(np.median(lags))
         gradients, weights = self._treat_staleness(reference, batch.gradients, lags)
 
         metric = reference.metric
@@ -115,24 +117,24 @@ class NaturalGradientLearner:
         row_norm = max(float(np.median(norms)), metric.expected_norm / _MAX_NORM_RATIO)
         sampling_error = row_norm * float(np.linalg.norm(weights) / weights.sum())
         signal_ratio = float(np.linalg.norm(aggregate.plain_mean)) / sampling_error
-        is_correctable = signal_ratio > _MIN_SIGNAL_RATIO and clipped is None and np.median(lags) <= SHORT_LAG
-        decay = max(config.min_step_fraction, 1 / (1 + self._step_index / config.step_decay_versions))
+        is_correctable = signal_ratio > _MIN_SIGNAL_RATIO and clipped is None and median_lag <= SHORT_LAG
         values, step_count = take_corrective_steps(
             aggregate.mean,
             metric,
             reference.rollouts.compute_gradients,
-            rate=config.step_size * decay / reference.gradient_scale,
+            rate=self._schedule.get_step_size(config) / reference.gradient_scale,
             max_increment_divergence=config.max_increment_divergence,
             max_step_count=config.corrective_steps if is_correctable else 0,
         )
-        target, divergence = self._limit_step(reference, values, int(np.median(lags)))
+        target, divergence = self._limit_step(reference, values, median_lag)
         delta = np.rint(target).astype(np.int32)
 
         covariance = self._memory.fleet_covariance
         if clipped is not None:
             covariance = update_covariance(covariance, clipped[aggregate.accepted])
+        schedule = self._schedule.advance_step(config, reference, metric, aggregate.mean, median_lag)
         memory = _Memory(target - delta, covariance, aggregate.residuals)
-        state = self._store_memory(memory, delta.tobytes() + norms.tobytes())
+        state = self._store_memory(schedule, memory, delta.tobytes() + norms.tobytes())
         diagnostics = {
             "norm_ratio": norm_ratio,
             "metric_repaired": float(clipped is not None),
@@ -140,6 +142,7 @@ class NaturalGradientLearner:
             "mean_history_weight": aggregate.mean_history_weight,
             "signal_ratio": signal_ratio,
             "corrective_steps": float(step_count),
+            "step_size": self._schedule.get_step_size(config),
             "divergence": divergence,
         }
         return StepResult(aggregate.accepted, delta, state, diagnostics=diagnostics)
@@ -209,14 +212,14 @@ class NaturalGradientLearner:
         key = (context.parent_version, context.block_index, digest, context.optimizer_state)
         if key == self._context_key:
             return self._reference
-        self._step_index, memory = self._load_memory(context.optimizer_state)
+        self._schedule, memory = self._load_memory(context.optimizer_state)
         if memory.residuals is not None:
             self._history.record_round(memory.residuals)
         rng = np.random.default_rng([self._seed, context.parent_version, 0])
         previous, self._reference, self._context_key = self._reference, None, None
         try:
             reference = Reference(
-                self._config, self._basis, self._task, context, self._step_index, previous, rng
+                self._config, self._basis, self._task, context, self._schedule.step_index, previous, rng
             )
         except FloatingPointError:
             return None
@@ -227,19 +230,19 @@ class NaturalGradientLearner:
         self._context_key, self._reference, self._memory = key, reference, memory
         return reference
 
-    def _store_memory(self, memory: _Memory, step_data: bytes) -> bytes:
+    def _store_memory(self, schedule: Schedule, memory: _Memory, step_data: bytes) -> bytes:
         """Return the optimizer state that selects `memory`."""
         key = hashlib.blake2b(step_data, digest_size=8).digest()
         self._uncommitted = {
             **dict(list(self._uncommitted.items())[1 - _MAX_UNCOMMITTED_STEPS :]),
             key: memory,
         }
-        return _STATE_FORMAT.pack(_STATE_VERSION, self._step_index + 1, key)
+        return _STATE_FORMAT.pack(_STATE_VERSION, *schedule, key)
 
-    def _load_memory(self, state: bytes) -> tuple[int, _Memory]:
-        """Return the number of steps taken and the parent's memory. Another algorithm's state is ignored."""
+    def _load_memory(self, state: bytes) -> tuple[Schedule, _Memory]:
+        """Return the schedule and the parent's memory. Another algorithm's state is ignored."""
         uncommitted, self._uncommitted = self._uncommitted, {}
         if len(state) != _STATE_FORMAT.size or state[0] != _STATE_VERSION:
-            return 0, _Memory()
-        _, step_index, key = _STATE_FORMAT.unpack(state)
-        return step_index, uncommitted.get(key, _Memory())
+            return Schedule(), _Memory()
+        _, step_index, divisor, key = _STATE_FORMAT.unpack(state)
+        return Schedule(step_index, divisor), uncommitted.get(key, _Memory())

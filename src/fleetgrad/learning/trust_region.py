@@ -16,7 +16,7 @@ def find_step_scale(
     max_scale: float,
     config: LearningConfig,
 ) -> tuple[float, float]:
-    """Return (a scale up to `max_scale`, the divergence of `create_parameters(scale)` from the reference policy).
+    """Return a scale up to `max_scale` and the divergence of `create_parameters(scale)` from the reference.
 
     The policy stays within `max_step_divergence` of the reference, and within `max_drift_divergence` of
     `base_outputs` or no further from them than the reference is. A non-finite divergence fails both.

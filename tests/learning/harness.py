@@ -1,0 +1,105 @@
+"""A small task with a known optimum, and a fleet that trains on it without a coordinator."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fleetgrad.config.learning import LearningConfig, PolicyConfig
+from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.learning.estimator import estimate_block_gradients
+from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.learning.interface import GradientBatch, StepContext
+from fleetgrad.policy.coefficients import Coefficients
+
+HORIZON = 4
+
+
+class TrackingEpisodes:
+    def __init__(self, observations, gain):
+        self._observations, self._gain, self._step = observations, gain, 0
+
+    def get_observations(self):
+        return self._observations[self._step % HORIZON]
+
+    def step(self, actions):
+        targets = self._gain * self.get_observations()[:, 0]
+        self._step += 1
+        return -np.square(actions[:, 0] - targets), np.full(len(actions), self._step == HORIZON)
+
+
+@dataclass
+class TrackingTask:
+    """The best action is half the first observation, for a return of zero. Action zero earns -1/3."""
+
+    simulator_gain: float = 0.4
+    simulator_spread: float = 1.0
+    observation_names = ("target", "second", "third")
+    action_size = 1
+    action_kind = "continuous"
+    horizon = HORIZON
+
+    def start_episodes(self, population, member_indexes, episode_seeds):
+        keys = derive_keys(derive_member_keys(0, population, member_indexes), episode_seeds)
+        observations = draw_uniform(keys, 3 * HORIZON).reshape(HORIZON, 3, -1).mT.astype(np.float32)
+        if population == "simulator":
+            return TrackingEpisodes(observations * self.simulator_spread, self.simulator_gain)
+        return TrackingEpisodes(observations, 0.5)
+
+
+class Fleet:
+    """Forty agents that all submit in every round."""
+
+    def __init__(self, task=None, **settings):
+        self.task = task or TrackingTask()
+        self.config = LearningConfig(episodes_per_gradient=16, **settings)
+        self.basis = create_basis(PolicyConfig(hidden_sizes=(12, 12), block_count=4), self.task)
+        self.versions = {0: Coefficients(self.basis.spec.block_size)}
+        self.context = StepContext(0, 0, self, b"")
+        self.rng = np.random.default_rng(0)
+        self.restart_learner()
+
+    def restart_learner(self):
+        self.learner = create_learner(self.config, self.basis, self.task, 0)
+
+    def get_coefficients(self, version):
+        return self.versions[version]
+
+    def collect_batch(self, lag=0):
+        version, members = max(self.context.parent_version - lag, min(self.versions)), np.arange(40)
+        gradients = estimate_block_gradients(
+            self.basis,
+            self.basis.reconstruct(self.versions[version]),
+            self.task,
+            members,
+            [[self.context.block_index]] * len(members),
+            self.rng,
+            episode_count=self.config.episodes_per_gradient,
+            discount=self.config.discount,
+        )
+        return GradientBatch(np.concatenate(gradients), np.full(len(members), version), members, 10)
+
+    def commit_step(self, result, next_block_index=0):
+        version = self.context.parent_version + 1
+        self.versions[version] = self.versions[version - 1].add_deltas(
+            {self.context.block_index: result.delta}
+        )
+        self.context = StepContext(version, next_block_index, self, result.optimizer_state)
+
+    def train_policy(self, round_count, *, lag=0, attack=None, rotation_rounds=1000):
+        for round_index in range(round_count):
+            batch = self.collect_batch(lag)
+            if attack:
+                batch.gradients[:8] = attack(batch.gradients)
+            self.learner.prepare_step(self.context)
+            result = self.learner.compute_step(self.context, batch)
+            self.commit_step(result, (round_index + 1) // rotation_rounds % 4)
+        return result
+
+    def evaluate_gain(self):
+        """Return 0 for the initial policy and 1 for the best one."""
+        parameters, indexes = (
+            self.basis.reconstruct(self.versions[self.context.parent_version]),
+            np.arange(500),
+        )
+        return 1 + 3 * evaluate_returns(self.basis.spec, parameters, self.task, indexes, indexes).mean()

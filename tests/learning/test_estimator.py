@@ -1,0 +1,111 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.advantages import (
+    compute_advantages,
+    compute_discounted_sums,
+    compute_return_residuals,
+)
+from fleetgrad.learning.estimator import compute_full_gradient
+from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
+from fleetgrad.policy.weights import convert_to_tensors
+from tests.learning.harness import Fleet, TrackingTask
+
+
+def create_trajectories(rng, episode_count=10, step_count=6):
+    shape = (episode_count, step_count)
+    active = np.arange(step_count) < rng.integers(3, step_count + 1, (episode_count, 1))
+    return Trajectories(rng.standard_normal((*shape, 2)), np.zeros(shape), rng.standard_normal(shape), active)
+
+
+def test_discounted_sums_match_their_definition():
+    np.testing.assert_allclose(compute_discounted_sums(np.array([[1, 2, 4]]), 0.5), [[3, 4, 4]])
+
+
+def test_baseline_of_an_episode_does_not_depend_on_its_own_rewards():
+    trajectories = create_trajectories(np.random.default_rng(0))
+    rewards = trajectories.rewards.copy()
+    rewards[3, 1] += 5
+    change = compute_return_residuals(replace(trajectories, rewards=rewards), 1) - compute_return_residuals(
+        trajectories, 1
+    )
+    np.testing.assert_allclose(change[3], [5, 5, 0, 0, 0, 0], atol=1e-9)
+
+
+def test_baseline_removes_the_part_of_the_return_that_the_observation_predicts():
+    trajectories = create_trajectories(np.random.default_rng(0), episode_count=400)
+    observations = trajectories.observations[:, :1].repeat(6, axis=1)
+    predictable = Trajectories(
+        observations, trajectories.samples, observations[..., 0], np.ones((400, 6), bool)
+    )
+    assert (
+        compute_return_residuals(predictable, 1).std()
+        < 0.1 * compute_discounted_sums(predictable.rewards, 1).std()
+    )
+
+
+@pytest.mark.parametrize("episode_count", [2, 7, 16])
+def test_advantages_have_unit_norm_ignore_the_reward_scale_and_skip_padding(episode_count):
+    trajectories = create_trajectories(np.random.default_rng(0), episode_count)
+    advantages = compute_advantages(trajectories, 0.9)
+    scaled = compute_advantages(replace(trajectories, rewards=1e6 * trajectories.rewards), 0.9)
+    assert np.linalg.norm(advantages) == pytest.approx(1)
+    assert not advantages[~trajectories.active].any()
+    np.testing.assert_allclose(scaled, advantages, atol=1e-6)
+
+
+def test_equal_rewards_give_no_advantage():
+    trajectories = create_trajectories(np.random.default_rng(0))
+    equal = replace(trajectories, rewards=np.full((10, 6), 0.1), active=np.ones((10, 6), bool))
+    assert not compute_advantages(equal, 0.99).any()
+
+
+def test_recorded_episodes_give_the_same_gradient_as_cached_activations():
+    fleet = Fleet()
+    spec, parameters = fleet.basis.spec, fleet.basis.initial_parameters
+    cached = collect_trajectories(spec, parameters, fleet.task, [0], fleet.rng, episode_count=8)
+    gradients = [
+        compute_full_gradient(spec, parameters, episodes, discount=1)
+        for episodes in (cached, replace(cached, activations=()))
+    ]
+    assert np.abs(gradients[0]).max() > 0.1
+    np.testing.assert_allclose(*gradients, atol=1e-4)
+
+
+def test_default_policy_has_200000_parameters_and_the_tasks_exploration():
+    spec = create_basis(PolicyConfig(), create_task(EnvironmentConfig())).spec
+    assert spec.parameter_count >= 200_000
+    assert spec.action_std == 0.15
+    assert create_basis(PolicyConfig(), TrackingTask()).spec.action_std == 0.3
+    assert create_basis(PolicyConfig(action_std=0.5), TrackingTask()).spec.action_std == 0.5
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({}, None),
+        ({"layers.2.bias": np.zeros(1)}, "has tensors"),
+        ({"layers.0.weight": np.zeros((3, 4))}, r"layers.0.weight has shape \(3, 4\), expected \(4, 3\)"),
+        ({"layers.1.bias": np.array([np.nan])}, "layers.1.bias has a value that is not a finite float32"),
+    ],
+)
+def test_initial_weights_are_loaded_or_refused_with_the_cause(tmp_path, changes, message):
+    source = create_basis(PolicyConfig(hidden_sizes=(4,), seed=5), TrackingTask())
+    path = tmp_path / "weights.safetensors"
+    save_file(convert_to_tensors(source.spec, source.initial_parameters) | changes, path)
+    config = PolicyConfig(hidden_sizes=(4,), seed=6, initial_weights=str(path))
+    if message:
+        with pytest.raises(InputError, match=message):
+            create_basis(config, TrackingTask())
+        return
+    basis = create_basis(config, TrackingTask())
+    np.testing.assert_array_equal(basis.initial_parameters, source.initial_parameters)
+    assert basis.spec.initial_weights_digest

@@ -1,0 +1,168 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fleetgrad.config.learning import LearningConfig, PolicyConfig
+from fleetgrad.errors import InputError
+from fleetgrad.learning.corrective import shrink_difference, take_corrective_steps
+from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.learning.interface import StepContext
+from fleetgrad.learning.metric import Metric
+from fleetgrad.learning.staleness import compute_relevance_weights, interpolate_by_lag
+from tests.learning.harness import Fleet, TrackingTask
+
+
+def reverse_mean(gradients):
+    return -6 * gradients[8:].mean(axis=0)
+
+
+def test_fleet_reaches_its_own_optimum_across_rotations_although_the_simulators_is_opposite():
+    fleet = Fleet(TrackingTask(simulator_gain=-0.5))
+    fleet.train_policy(40, rotation_rounds=12)
+    assert fleet.evaluate_gain() > 0.95
+    assert len(fleet.versions[40].blocks) == 4
+
+
+def test_defence_keeps_the_gain_that_the_unfiltered_learner_loses():
+    defended, unfiltered = Fleet(), Fleet(algorithm="unfiltered")
+    for fleet in (defended, unfiltered):
+        fleet.train_policy(30, attack=reverse_mean)
+    assert defended.evaluate_gain() > 0.9
+    assert unfiltered.evaluate_gain() < 0
+
+
+def test_control_variate_stabilizes_long_delays():
+    gains = {}
+    for staleness in ("control_variate", "none"):
+        fleet = Fleet(staleness=staleness, step_size=0.3, min_step_fraction=1)
+        fleet.train_policy(60, lag=12)
+        gains[staleness] = fleet.evaluate_gain()
+    assert gains["control_variate"] > 0.9 > gains["none"]
+
+
+def test_oscillation_lowers_the_step_size():
+    steady, oscillating = (Fleet(step_size=size).train_policy(20) for size in (0.3, 6))
+    assert steady.diagnostics["step_size"] == pytest.approx(0.3 / (1 + 19 / 35))
+    assert oscillating.diagnostics["step_size"] < 6 / (1 + 19 / 35) / 2
+
+
+def test_corrective_steps_gain_in_the_first_round():
+    fleets = [Fleet(corrective_steps=count, max_increment_divergence=0.03) for count in (0, 2)]
+    for fleet in fleets:
+        fleet.train_policy(1)
+    assert fleets[1].evaluate_gain() > fleets[0].evaluate_gain() + 0.2
+
+
+def test_narrow_simulator_is_detected_and_repaired():
+    fleet = Fleet(TrackingTask(simulator_spread=0.02))
+    assert fleet.train_policy(30).diagnostics["metric_repaired"] == 1
+    assert fleet.evaluate_gain() > 0.9
+    assert Fleet().train_policy(3).diagnostics["metric_repaired"] == 0
+
+
+def test_non_finite_simulator_pauses_with_a_reason():
+    fleet = Fleet(TrackingTask(simulator_spread=np.nan))
+    result = fleet.learner.compute_step(fleet.context, fleet.collect_batch())
+    assert "non-finite observation" in result.pause_reason
+    assert not result.delta.any()
+
+
+def test_measured_divergence_is_bounded():
+    assert Fleet().train_policy(1).diagnostics["divergence"] > 0.05
+    assert 0 < Fleet(max_step_divergence=0.02).train_policy(1).diagnostics["divergence"] <= 0.02
+
+
+@pytest.mark.parametrize("value", [0, 2**25])
+def test_constant_gradients_give_a_bounded_step(value):
+    fleet = Fleet()
+    for _ in range(3):
+        batch = fleet.collect_batch()
+        result = fleet.learner.compute_step(
+            fleet.context, replace(batch, gradients=batch.gradients * 0 + value)
+        )
+        assert np.sqrt(np.mean(result.delta**2.0)) <= (33 if value else 0)
+        assert np.isfinite(list(result.diagnostics.values())).all()
+        fleet.commit_step(result)
+
+
+def test_uncommitted_steps_have_no_effect():
+    plain, probed = Fleet(), Fleet()
+    for _ in range(6):
+        batch = plain.collect_batch()
+        probed.learner.compute_step(probed.context, replace(batch, gradients=-batch.gradients))
+        results = [fleet.learner.compute_step(fleet.context, batch) for fleet in (plain, probed)]
+        np.testing.assert_array_equal(results[0].delta, results[1].delta)
+        plain.commit_step(results[0])
+        probed.commit_step(results[1])
+
+
+def test_new_learner_continues_with_the_decayed_step_size():
+    fleet = Fleet(step_decay_versions=1, min_step_fraction=0.01)
+    fleet.train_policy(20)
+    batch = fleet.collect_batch()
+    divergences = []
+    for context in (fleet.context, replace(fleet.context, optimizer_state=b"")):
+        fleet.restart_learner()
+        divergences.append(fleet.learner.compute_step(context, batch).diagnostics["divergence"])
+    assert divergences[0] < divergences[1] / 10
+
+
+def test_versions_before_a_restore_are_not_read():
+    fleet = Fleet()
+    fleet.versions = {1000: fleet.versions[0]}
+    fleet.context = StepContext(1000, 0, fleet, b"")
+    fleet.train_policy(12, lag=3)
+    assert fleet.evaluate_gain() > 0.5
+
+
+def test_oversized_block_is_refused_with_its_size():
+    basis = create_basis(PolicyConfig(block_count=1), TrackingTask())
+    with pytest.raises(InputError, match=f"block_count=1 gives blocks of {basis.spec.parameter_count}"):
+        create_learner(LearningConfig(), basis, TrackingTask(), 0)
+
+
+def test_interpolation_is_exact_for_linear_values_and_reads_few_lags():
+    requested = []
+    values = interpolate_by_lag(lambda lag: requested.append(lag) or 3.0 * lag, np.arange(22))
+    np.testing.assert_allclose(values, 3 * np.arange(22), rtol=1e-6)
+    assert requested == [0, 1, 2, 4, 8, 16, 21]
+
+
+def test_freshness_earns_no_more_weight_than_the_median():
+    weights = compute_relevance_weights(np.array([0, 0.5, 0.5, 0.5, 5]))
+    assert weights[:4].tolist() == [1, 1, 1, 1]
+    assert weights[4] < 0.02
+
+
+def test_difference_keeps_the_opposing_slope_and_only_the_agreed_remainder():
+    shift = np.array([1.0, 0, 0])
+    np.testing.assert_allclose(shrink_difference(np.array([[-2, 1, 0], [-4, 0, 1.0]]), shift), [-3, 0, 0])
+    np.testing.assert_allclose(shrink_difference(np.array([[2, 1, 0], [4, 1, 0.0]]), shift), [0, 1, 0])
+
+
+@pytest.mark.parametrize("aggregate", [(0, 0), (1, 1)])
+def test_corrective_steps_converge_to_the_fleets_optimum_not_the_simulators(aggregate):
+    curvatures, noise = np.array([1, 4]), np.array([[0.1], [-0.1]])
+    values, _ = take_corrective_steps(
+        np.array(aggregate, np.float32),
+        Metric(np.eye(2, dtype=np.float32), 1e-6),
+        lambda values: 100 - curvatures * values + noise,
+        rate=0.2,
+        max_increment_divergence=1,
+        max_step_count=60,
+    )
+    np.testing.assert_allclose(values, aggregate / curvatures, atol=1e-3)
+
+
+def test_corrective_steps_stop_when_the_difference_is_noise():
+    rng = np.random.default_rng(0)
+    _, step_count = take_corrective_steps(
+        np.ones(50, np.float32),
+        Metric(np.eye(50, dtype=np.float32), 0.1),
+        lambda _: rng.standard_normal((2, 50)),
+        rate=0.1,
+        max_increment_divergence=1,
+        max_step_count=5,
+    )
+    assert step_count == 0
