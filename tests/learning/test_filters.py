@@ -114,6 +114,13 @@ class TestHistory:
         )
         assert weights.min() == 1
 
+    def test_small_group_with_a_large_offset_is_limited_but_not_excluded(self):
+        weights = self.run_windows(
+            AgentHistory(WIDTH), 14, lambda x, agents: x + np.outer(agents < 72, 7 * DIRECTION)
+        )
+        assert 0.3 < weights[:72].mean() < 0.9
+        assert weights[72:].min() == 1
+
     def test_repeated_gradient_loses_its_weight(self, rows):
         weights = self.run_windows(
             AgentHistory(WIDTH), 8, lambda x, agents: np.where(agents[:, None] < 120, rows[agents % 120], x)

@@ -10,7 +10,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.learning.metric import Metric, update_covariance
-from fleetgrad.learning.pursuit import find_group_tests
+from fleetgrad.learning.pursuit import TAIL_START, find_group_tests
 from fleetgrad.learning.rows import ScaledRows
 
 DECAY = 0.9
@@ -20,8 +20,10 @@ COALITION_DISTANCE = 2.5
 """A test finds a coalition if COALITION_FRACTION of the agents score above this; for a Gaussian, 0.6% do."""
 COALITION_LIMIT = 2.0
 """Above this score on such a test, an agent's weight falls with the fourth power of the score."""
+MAX_INFLUENCE = 0.6
+"""A smaller group may be honest buildings that the policy hurts, so it keeps up to this tail influence."""
 MAX_NORM_RATIO = 1.6
-"""The same for the norm of an agent's sum, over the norm that independent residuals would give."""
+"""The weight also falls if an agent's sum is this much longer than independent residuals would make it."""
 
 _MAX_COMPONENTS = 16
 _DAMPING = 0.3
@@ -65,6 +67,15 @@ def compute_residuals(rows: ScaledRows, agent_indexes: IntArray, weights: FloatA
     return Residuals(agent_indexes[rows.indexes], residuals, weights)
 
 
+def compute_score_limits(scores: FloatArray) -> FloatArray:
+    """Return, per test, the largest cap on the scores that keeps their tail influence within MAX_INFLUENCE."""
+    excesses = np.sort(np.maximum(scores - TAIL_START, 0), axis=1)
+    row_count = scores.shape[1]
+    influences = (excesses.cumsum(axis=1) + excesses * np.arange(row_count - 1, -1, -1)) / row_count
+    caps = [np.interp(MAX_INFLUENCE, *pair, right=np.inf) for pair in zip(influences, excesses, strict=True)]
+    return TAIL_START + np.array(caps)
+
+
 class AgentHistory:
     """Each agent's decaying sum of residuals, in a table of bounded size. Agent i uses slot i % capacity."""
 
@@ -79,6 +90,8 @@ class AgentHistory:
         self._round_count = 0
         self._directions: FloatArray = np.zeros((0, width), np.float32)
         self._centers: FloatArray = np.zeros(0)
+        self._limits: FloatArray = np.zeros((0, 1))
+        self._exponents: IntArray = np.zeros((0, 1), np.int64)
         self.coalition_fraction = 0.0
         """The largest fraction of recent agents above COALITION_DISTANCE on any test."""
 
@@ -86,8 +99,8 @@ class AgentHistory:
         """Return a weight in (0, 1] per row, from the agent's history including that row. Stores nothing."""
         sums = self._add_residuals(residuals)
         scores = self._directions @ sums.rows.T / np.sqrt(sums.variances) - self._centers[:, None]
-        coalition_weights = (scores / COALITION_LIMIT).max(axis=0, initial=1) ** -4
-        weights: FloatArray = np.minimum(coalition_weights, sums.compute_repetition_weights())
+        group_weights = (np.maximum(scores / self._limits, 1) ** -self._exponents).min(axis=0, initial=1)
+        weights: FloatArray = np.minimum(group_weights, sums.compute_repetition_weights())
         return weights
 
     def record_round(self, residuals: Residuals) -> None:
@@ -123,10 +136,12 @@ class AgentHistory:
         directions = metric.unwhiten_step(tests.directions)
         # A group's own states can be rare in the majority, whose spread then understates the noise.
         noise = np.maximum(np.vecdot(directions @ self._covariance, directions), 1) ** 0.5
-        fractions = (tests.scores > COALITION_DISTANCE * noise[:, None]).mean(axis=1)
+        self._directions, self._centers = directions / noise[:, None], tests.centers / noise
+        scores = tests.scores / noise[:, None]
+        fractions = (scores > COALITION_DISTANCE).mean(axis=1)
         is_coalition = fractions >= COALITION_FRACTION
-        self._directions = (directions / noise[:, None])[is_coalition]
-        self._centers = (tests.centers / noise)[is_coalition]
+        self._limits = np.where(is_coalition, COALITION_LIMIT, compute_score_limits(scores))[:, None]
+        self._exponents = np.where(is_coalition, 4, 1)[:, None]
         self.coalition_fraction = float(fractions.max())
 
     def _add_residuals(self, residuals: Residuals) -> _Sums:

@@ -7,7 +7,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.rows import ScaledRows
 
-_TAIL_START = 1.5
+TAIL_START = 1.5
 """In standard deviations of the majority."""
 
 _GROUP_FRACTIONS = (0.1, 0.2)
@@ -28,8 +28,8 @@ class GroupTests(NamedTuple):
 
 
 def _compute_tail_influences(scores: FloatArray) -> FloatArray:
-    """Return how far the part of the scores above _TAIL_START moves their mean. It is 0.03 for a Gaussian."""
-    influences: FloatArray = np.maximum(scores - _TAIL_START, 0).mean(axis=-1)
+    """Return how far the part of the scores above TAIL_START moves their mean. It is 0.03 for a Gaussian."""
+    influences: FloatArray = np.maximum(scores - TAIL_START, 0).mean(axis=-1)
     return influences
 
 

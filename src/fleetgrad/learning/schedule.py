@@ -31,10 +31,8 @@ class Schedule(NamedTuple):
         """
         divisor, half_period = self.divisor, 2 * lag + 1
         if half_period <= self.step_index:
-            step = reference.compute_displacement(half_period) - reference.compute_displacement(
-                half_period - 1
-            )
-            step = metric.whiten_gradients(step)
+            before, after = (reference.compute_displacement(age) for age in (half_period, half_period - 1))
+            step = metric.whiten_gradients(before - after)
             if aggregate @ step < _REVERSAL_COSINE * np.linalg.norm(aggregate) * np.linalg.norm(step):
                 divisor *= _REVERSAL_FACTOR ** (1 / (1 + lag) ** 0.5)
         divisor += 1 / config.step_decay_versions
