@@ -68,12 +68,12 @@ def compute_residuals(rows: ScaledRows, agent_indexes: IntArray, weights: FloatA
 
 
 def compute_score_limits(scores: FloatArray) -> FloatArray:
-    """Return, per test, the largest cap on the scores that keeps their tail influence within MAX_INFLUENCE."""
+    """Return, per test, the largest cap on the scores that keeps the tail influence within MAX_INFLUENCE."""
     excesses = np.sort(np.maximum(scores - TAIL_START, 0), axis=1)
     row_count = scores.shape[1]
     influences = (excesses.cumsum(axis=1) + excesses * np.arange(row_count - 1, -1, -1)) / row_count
     caps = [np.interp(MAX_INFLUENCE, *pair, right=np.inf) for pair in zip(influences, excesses, strict=True)]
-    return TAIL_START + np.array(caps)
+    return np.array([TAIL_START + cap for cap in caps])
 
 
 class AgentHistory:
