@@ -9,6 +9,7 @@ from fleetgrad.simulation.attacks.registry import ATTACKS
 
 HONEST = "none"
 DEFAULT_VARIANT = "default"
+SHORT_UNFILTERED_VARIANT = "unfiltered_2_hours"
 WORST_ATTACK = "drift"
 BYTE_BUDGETS = (10_000, 20_000, 30_000, 50_000)
 
@@ -41,17 +42,33 @@ class Run(NamedTuple):
 
 _ALL_ATTACKS = tuple(name for name in ATTACKS if name != HONEST)
 
+_UNFILTERED = "learning.algorithm=unfiltered"
+_ABLATIONS = {
+    "no_history_filter": "learning.history_filter=false",
+    "no_collusion_filter": "learning.collusion_filter=false",
+    "no_pessimistic_aggregate": "learning.pessimistic_aggregate=false",
+}
+# 4,000 adversarial identities, a fifth of the enrolled fleet, of which about 570 submit at any time.
+_SPARE_IDENTITIES = (
+    "fleet.online_count=6400",
+    "fleet.adversary_fraction=0.625",
+    "fleet.attack_options={turn_count=7, turn_rounds=105, abstains_between_turns=true}",
+)
+
 # The longest runs come first, so that they start first.
 VARIANTS = {
     "24_hours": Variant(("hours=24",), (WORST_ATTACK,), 1, 1),
+    "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
     DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
-    "unfiltered": Variant(("learning.algorithm=unfiltered",), _ALL_ATTACKS, 1),
-    "slow_links": Variant(("fleet.link_options.min_delay_seconds=300",), (WORST_ATTACK,)),
-    "lag_20": Variant(("coordinator.max_version_lag=20",), (WORST_ATTACK,)),
+    "unfiltered": Variant((_UNFILTERED,), (WORST_ATTACK,), 1),
+    "slow_links": Variant(("fleet.link_options.min_delay_seconds=300",), (WORST_ATTACK,), 1),
+    "lag_20": Variant(("coordinator.max_version_lag=20",), (WORST_ATTACK,), 1, 1),
     "adversaries_30": Variant(("fleet.adversary_fraction=0.3",), ("ipm", WORST_ATTACK), 1, 0),
     "adversaries_40": Variant(("fleet.adversary_fraction=0.4",), ("ipm", WORST_ATTACK), 1, 0),
     "fixed_block": Variant(("coordinator.rotation_versions=65535",)),
-    **{f"budget_{budget}": Variant((f"fleet.byte_budget={budget}",)) for budget in BYTE_BUDGETS},
+    **{name: Variant((override,), ("drift", "ipm_small"), 1, 1) for name, override in _ABLATIONS.items()},
+    **{f"budget_{budget}": Variant((f"fleet.byte_budget={budget}",), (), 1, 1) for budget in BYTE_BUDGETS},
+    SHORT_UNFILTERED_VARIANT: Variant((_UNFILTERED, "hours=2"), _ALL_ATTACKS, 1, 1),
 }
 
 

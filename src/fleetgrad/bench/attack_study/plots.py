@@ -8,7 +8,13 @@ import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from fleetgrad.bench.attack_study.matrix import BYTE_BUDGETS, DEFAULT_VARIANT, HONEST, Run
+from fleetgrad.bench.attack_study.matrix import (
+    BYTE_BUDGETS,
+    DEFAULT_VARIANT,
+    HONEST,
+    SHORT_UNFILTERED_VARIANT,
+    Run,
+)
 from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
 from fleetgrad.simulation.report import Report
 
@@ -61,11 +67,12 @@ def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, atta
 
 def _draw_gains(axes: Axes, results: list[CaseResult], attacks: list[str], variant: str) -> None:
     """Draw one point per seed. A point beyond the axis is drawn at its end, with its value."""
+    color = _COLORS.get(variant, _COLORS["unfiltered"])
     for result in results:
         if result.variant == variant and result.attack in attacks:
             index, gains = attacks.index(result.attack), result.retained_gains
             drawn_gains = np.maximum(gains, _LOWEST_DRAWN_GAIN)
-            axes.scatter(drawn_gains, [index] * len(gains), s=14, color=_COLORS[variant], alpha=0.8, lw=0)
+            axes.scatter(drawn_gains, [index] * len(gains), s=14, color=color, alpha=0.8, lw=0)
             if min(gains) < _LOWEST_DRAWN_GAIN:
                 axes.text(_LOWEST_DRAWN_GAIN + 0.06, index, f"{min(gains):.1f}", fontsize=7, va="center")
     axes.axvline(_GOAL_GAIN, color=_COLORS["reference"], linestyle="--", linewidth=1)
@@ -103,9 +110,9 @@ def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], direct
         figure, (learning_axes, *gain_axes) = _create_figure(12, 6, (2.2, 1, 1))
         _draw_learning(learning_axes, reports, DEFAULT_VARIANT, attacks[0])
         learning_axes.set_title("Learning under the worst attack")
-        for axes, variant in zip(gain_axes, (DEFAULT_VARIANT, "unfiltered"), strict=True):
+        for axes, variant in zip(gain_axes, (DEFAULT_VARIANT, SHORT_UNFILTERED_VARIANT), strict=True):
             _draw_gains(axes, results, attacks, variant)
-            axes.set_title(f"Every attack: {variant}")
+            axes.set_title(variant.replace("_", " ").capitalize())
         figure.savefig(directory / "retained-gain.png")
     if long_result := next((result for result in attacked if result.variant == "24_hours"), None):
         figure, (axes,) = _create_figure(7, 4)

@@ -1,5 +1,6 @@
 """The figures of the attack benchmark, from the reports of paired runs."""
 
+import math
 from collections.abc import Mapping
 from statistics import fmean
 
@@ -38,8 +39,9 @@ class CaseResult(msgspec.Struct):
 
 
 def compute_gain(value: float, honest: Report) -> float:
-    """Return 0 at the thermostat's return and 1 at the honest run's final return."""
-    return (value - honest.thermostat_return) / (honest.final_return - honest.thermostat_return)
+    """Return 0 at the thermostat's return and 1 at the honest run's final return; NaN if that is no gain."""
+    honest_gain = honest.final_return - honest.thermostat_return
+    return (value - honest.thermostat_return) / honest_gain if honest_gain > 0 else math.nan
 
 
 def find_hours_to_target(report: Report, honest: Report) -> float | None:
