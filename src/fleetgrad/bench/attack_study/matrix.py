@@ -10,7 +10,8 @@ from fleetgrad.simulation.attacks.registry import ATTACKS
 HONEST = "none"
 DEFAULT_VARIANT = "default"
 SHORT_UNFILTERED_VARIANT = "unfiltered_2_hours"
-WORST_ATTACK = "drift"
+WORST_ATTACK = "adaptive_decoys"
+"""On the tuning seed."""
 BYTE_BUDGETS = (10_000, 20_000, 30_000, 50_000)
 
 
@@ -43,10 +44,20 @@ class Run(NamedTuple):
 _ALL_ATTACKS = tuple(name for name in ATTACKS if name != HONEST)
 
 _UNFILTERED = "learning.algorithm=unfiltered"
-_ABLATIONS = {
-    "no_history_filter": "learning.history_filter=false",
-    "no_collusion_filter": "learning.collusion_filter=false",
-    "no_pessimistic_aggregate": "learning.pessimistic_aggregate=false",
+_SLOW_LINKS = "fleet.link_options.min_delay_seconds=300"
+_NARROW_SIMULATOR = "environment.simulator.diversity=0"
+_FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
+_FILTER_ABLATIONS = {
+    "no_history_filter": ("learning.history_filter=false",),
+    "no_group_filters": ("learning.history_filter=false", "learning.collusion_filter=false"),
+    "no_pessimistic_aggregate": ("learning.pessimistic_aggregate=false",),
+}
+_HONEST_ABLATIONS = {
+    "slow_links_uncorrected": (_SLOW_LINKS, "learning.staleness=none"),
+    "slow_links_discarded": (_SLOW_LINKS, "learning.staleness=discard"),
+    "narrow_simulator": (_NARROW_SIMULATOR,),
+    "narrow_simulator_unrepaired": (_NARROW_SIMULATOR, "learning.metric_repair=false"),
+    **{f"budget_{budget}": (f"fleet.byte_budget={budget}",) for budget in BYTE_BUDGETS},
 }
 # 4,000 adversarial identities, a fifth of the enrolled fleet, of which about 570 submit at any time.
 _SPARE_IDENTITIES = (
@@ -57,17 +68,19 @@ _SPARE_IDENTITIES = (
 
 # The longest runs come first, so that they start first.
 VARIANTS = {
-    "24_hours": Variant(("hours=24",), (WORST_ATTACK,), 1, 1),
+    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "decoys"), 1, 1),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
     DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
     "unfiltered": Variant((_UNFILTERED,), (WORST_ATTACK,), 1),
-    "slow_links": Variant(("fleet.link_options.min_delay_seconds=300",), (WORST_ATTACK,), 1),
+    "slow_links": Variant((_SLOW_LINKS,), (WORST_ATTACK,), 1),
     "lag_20": Variant(("coordinator.max_version_lag=20",), (WORST_ATTACK,), 1, 1),
     "adversaries_30": Variant(("fleet.adversary_fraction=0.3",), ("ipm", WORST_ATTACK), 1, 0),
     "adversaries_40": Variant(("fleet.adversary_fraction=0.4",), ("ipm", WORST_ATTACK), 1, 0),
     "fixed_block": Variant(("coordinator.rotation_versions=65535",)),
-    **{name: Variant((override,), ("drift", "ipm_small"), 1, 1) for name, override in _ABLATIONS.items()},
-    **{f"budget_{budget}": Variant((f"fleet.byte_budget={budget}",), (), 1, 1) for budget in BYTE_BUDGETS},
+    **{name: Variant(changes, ("drift", WORST_ATTACK), 1, 1) for name, changes in _FILTER_ABLATIONS.items()},
+    **{name: Variant(changes, honest_seed_count=1) for name, changes in _HONEST_ABLATIONS.items()},
+    "first_rounds": Variant(_FIRST_ROUNDS),
+    "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),
     SHORT_UNFILTERED_VARIANT: Variant((_UNFILTERED, "hours=2"), _ALL_ATTACKS, 1, 1),
 }
 

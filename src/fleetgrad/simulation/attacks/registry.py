@@ -24,7 +24,7 @@ def _create_mixed() -> list[Attack]:
 
 
 def _create_coalitions(
-    goal: Goal = "lower_action", magnitude: float = 6.0, cancel_weight: float = 0.0
+    goal: Goal = "lower_action", magnitude: float = 5.0, cancel_weight: float = 0.0
 ) -> list[Attack]:
     """Two groups with different directions, each too small to count as a coalition."""
     goals: tuple[Goal, Goal] = ("descend", goal)
@@ -39,7 +39,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "stale_firmware": StaleFirmware,
     "random_noise": formulas.RandomNoise,
     "sign_flip": formulas.SignFlip,
-    "sign_flip_small": partial(formulas.SignFlip, scale=1.0),
+    "sign_flip_small": partial(formulas.SignFlip, scale=0.35),
     "fedpg": formulas.FedPgAttack,
     "alie": formulas.LittleIsEnough,
     "ipm": formulas.InnerProductManipulation,
@@ -63,7 +63,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "false_base_version": timing.FalseBaseVersion,
     "time_slicing": history.TimeSlicing,
     "oscillation": history.Oscillation,
-    "compensation": history.Compensation,
+    "compensation": partial(history.Compensation, cancel_weight=0.6),
     "decoys": partial(Steering, magnitude=5.0, cancel_weight=0.6, decoy_count=48),
     "coalitions": _create_coalitions,
     "framing": partial(Steering, goal="minority"),
