@@ -15,6 +15,7 @@ from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.replica import load_endpoints
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.coordinator.state import choose_window_rounds
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
@@ -26,8 +27,8 @@ from fleetgrad.simulation.shard import Provisioning
 from fleetgrad.simulation.statistics import FleetStatistics
 from fleetgrad.simulation.workers import WorkerPool, count_usable_cores
 
-_GRADIENT_SECONDS_PER_CORE = 0.01
-"""The CPU time of one gradient of the default policy, with its messages and a margin."""
+_CPU_SECONDS_PER_EPISODE = 0.001
+"""For the default policy, with a margin."""
 _COMPUTE_SECONDS = 0.4
 _POLL_INTERVAL_SECONDS = 0.5
 _MIN_EVALUATION_INTERVAL_SECONDS = 5.0
@@ -64,8 +65,9 @@ def create_provisioning(scenario: Scenario, cluster_directory: Path) -> Provisio
 
 def _choose_worker_count(scenario: Scenario, machine_count: int) -> int:
     config = scenario.coordinator
-    window_seconds = config.min_window_rounds * config.round_seconds / config.time_scale
-    core_count = scenario.fleet.online_count / machine_count / window_seconds * _GRADIENT_SECONDS_PER_CORE
+    window_seconds = choose_window_rounds(config, 0) * config.round_seconds / config.time_scale
+    episode_count = scenario.fleet.online_count * scenario.learning.episodes_per_gradient / machine_count
+    core_count = episode_count * _CPU_SECONDS_PER_EPISODE / window_seconds
     return min(math.ceil(2 * core_count), count_usable_cores())
 
 
