@@ -47,3 +47,9 @@ agent has had a slot and the round still fails, all its rows are refused (`filte
 
 The active count needs the agents that wait through a pause. Listing them in each paused entry would cost 150 KB
 per round at 150,000 online. They are counted once, at the end of the window, and only the count is committed.
+
+## Idle rounds
+
+On separate machines, 150,000 agents joined a cluster that had been idle for five rounds. Those rounds' slots were
+still open, so the bound assumed six rounds' worth of attackers: 6,113 rows against 10,303 required, then 9,182
+against 11,567, and the first version came five rounds after the fleet. A round without any row now closes its slots.

@@ -119,3 +119,8 @@ def test_operator_pause_keeps_submissions_pending():
     coordinator.commit(OperatorPause(""))
     coordinator.close_round()
     assert client.query(submission).code == OutcomeCode.APPLIED
+
+
+def test_idle_rounds_do_not_raise_the_bound_of_the_first_submissions():
+    coordinator = Coordinator(min_window_rounds=8, max_window_rounds=8, min_active_agents=3000)
+    assert len({coordinator.close_round().adversary_bound for _ in range(12)}) == 1

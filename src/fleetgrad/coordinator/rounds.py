@@ -136,7 +136,8 @@ def close_round(committed: CommittedState, learner: Learner, candidates: Iterabl
     state = committed.state
     selection = select_candidates(committed, candidates)
     decisions = [(candidate, OutcomeCode.STALE) for candidate in selection.stale]
-    step, consumes_slots, diagnostics = None, False, {}
+    # Slots that nobody used stay closed: open ones would raise the adversary bound and add no row.
+    step, consumes_slots, diagnostics = None, not selection.rows, {}
     pause_reason = _find_pause_reason_before_filter(state, selection)
     if not pause_reason:
         result = learner.compute_step(
