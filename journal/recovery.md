@@ -58,6 +58,20 @@ checksum. The archiver even initialized the log again when it found no head.
 The gate is a file with a token, read before and after each request, so that an answer from a newer, unverified process is discarded.
 The archives are the second witness: they catch damage that a snapshot has copied to a majority.
 
+With the gate, three campaigns of 30 faults on seeds that had failed gave no violation. Of their rejoins after damage, 18
+followed crashes or hangs of etcd, and 10 followed the comparison.
+
+## A damaged row in the archive
+
+The first checks covered the hash chain and SQLite's structure, and the docs listed changed rows as a limit. A campaign
+showed that this was no limit but a defect: changed keys in one replica's `decisions` table made its learner apply
+submissions twice. The healthy archivers rejected that entry, saw that a peer had applied it, concluded that they were the
+damaged ones, and copied the bad file.
+
+Now the derived tables are compared with the entries. Replaying everything costs 4 ms an entry, so the comparison uses
+key look-ups for decisions that could still be applied, before the replica serves, and an order-independent sum for the rest.
+An archiver discards its archive only if it fails its own verification, or a majority applied the entry that it rejects.
+
 ## Without a quorum
 
 `--force-new-cluster` on the best disk was rejected: it drops entries beyond that disk's commit index, which may be

@@ -430,3 +430,15 @@ def test_hung_member_is_restarted_under_its_identity(cluster):
     cluster.wait_for_report(B, lambda report: report.processes["etcd"].start_count == 2)
     cluster.assert_recovered()
     assert cluster.get_member_id(B) == member_id
+
+
+@pytest.mark.fault
+def test_entry_that_no_archive_can_apply_discards_no_archive(cluster):
+    cluster.assert_recovered()
+    assert cluster.call_log(
+        A, lambda log: log.append(len(cluster.committed) + 1, b"invalid", TIMEOUT_SECONDS)
+    )
+    for path in cluster.config_paths.values():
+        wait_until(lambda path=path: get_log_path(path).read_text().count("cannot apply the entry") >= 2)
+    assert all(read_archive(config) == cluster.committed for config in cluster.configs.values())
+    assert list(cluster.layout.directory.rglob("damaged-archive-*")) == []

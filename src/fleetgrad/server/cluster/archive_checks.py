@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import msgspec
 
 from fleetgrad.coordinator.entries import ChainError, decode_entry, hash_entry
 from fleetgrad.errors import FleetgradError
+from fleetgrad.server.cluster.archive_tables import find_any_mismatch, find_recent_mismatch
 from fleetgrad.storage.archive import Archive
 
 BATCH_ENTRY_COUNT = 64
@@ -23,9 +25,11 @@ def detect_damage() -> Iterator[None]:
     """Convert the errors that corrupt content causes into `DamagedArchiveError`."""
     try:
         yield
-    except sqlite3.OperationalError:
-        raise
     except (sqlite3.DatabaseError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        # Invalid text has no error code, and a changed schema has the generic one.
+        error_code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+        if isinstance(error, sqlite3.OperationalError) and error_code != sqlite3.SQLITE_ERROR:
+            raise
         raise DamagedArchiveError(f"the archive is unreadable: {error}") from error
 
 
@@ -46,11 +50,37 @@ def read_verified_entries(archive: Archive, first_index: int) -> list[bytes]:
     return entries[:entry_count]
 
 
-def verify_archive(path: Path) -> None:
-    """Check the database's structure and the whole hash chain. Raises `DamagedArchiveError`."""
-    with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
+def _iterate_verified_entries(archive: Archive) -> Iterator[bytes]:
+    for first_index in range(1, archive.head_index + 1, BATCH_ENTRY_COUNT):
+        yield from read_verified_entries(archive, first_index)
+
+
+def _find_damage(archive: Archive, is_complete: bool) -> str:
+    if is_complete:
         ((result,),) = archive.connection.execute("PRAGMA quick_check(1)").fetchall()
         if result != "ok":
-            raise DamagedArchiveError(f"the archive fails SQLite's check: {result}")
-        for first_index in range(1, archive.head_index + 1, BATCH_ENTRY_COUNT):
-            read_verified_entries(archive, first_index)
+            return f"SQLite reports: {result}"
+    if archive.head_index == 0:
+        return "it has entries but no state" if archive.read_entries(1, 1) else ""
+    try:
+        read_verified_entries(archive, archive.head_index)
+        table = find_recent_mismatch(archive)
+        if is_complete and not table:
+            table = find_any_mismatch(archive, _iterate_verified_entries(archive))
+    except (ChainError, ValueError, TypeError, LookupError, zlib.error) as error:  # decoding changed rows
+        return f"{type(error).__name__}: {error}"
+    return table and f"table={table} contradicts the entries"
+
+
+def verify_archive(path: Path, is_complete: bool = True) -> None:
+    """Check one snapshot of the archive. Raises `DamagedArchiveError`.
+
+    Args:
+        is_complete: Check the file's structure, the hash chain and all derived tables. If False, check only
+            what the next commits depend on.
+    """
+    with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
+        archive.connection.execute("BEGIN")
+        archive.refresh()
+        if damage := _find_damage(archive, is_complete):
+            raise DamagedArchiveError(f"the archive {path} is damaged: {damage}")

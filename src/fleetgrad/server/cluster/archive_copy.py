@@ -17,6 +17,8 @@ from fleetgrad.server.cluster.files import sync_path
 
 _CHUNK_BYTES = 4 << 20
 _STALL_TIMEOUT_SECONDS = 30.0
+_RETRY_SECONDS = 5.0
+_MAX_ATTEMPT_COUNT = 120
 
 logger = logging.getLogger(__name__)
 
@@ -60,8 +62,16 @@ class ArchiveFileServer:
 
 
 async def _download_file(session: aiohttp.ClientSession, url: str, path: Path) -> None:
+    """Wait for a peer that is verifying its archive: that is still far faster than applying its entries."""
     timeout = aiohttp.ClientTimeout(sock_connect=_STALL_TIMEOUT_SECONDS, sock_read=_STALL_TIMEOUT_SECONDS)
-    async with session.get(url, timeout=timeout, raise_for_status=True) as response:
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        response = await session.get(url, timeout=timeout)
+        if response.status != web.HTTPServiceUnavailable.status_code:
+            break
+        response.close()
+        await asyncio.sleep(_RETRY_SECONDS)
+    async with response:
+        response.raise_for_status()
         with path.open("wb") as file:
             async for chunk in response.content.iter_any():
                 file.write(chunk)

@@ -18,6 +18,7 @@ from fleetgrad.server.cluster.archive_checks import (
     DamagedArchiveError,
     detect_damage,
     read_verified_entries,
+    verify_archive,
 )
 from fleetgrad.server.cluster.archive_copy import ArchiveFileServer
 from fleetgrad.server.cluster.archiver_client import (
@@ -46,6 +47,8 @@ class Archiver:
         self.status = ArchiveStatus(
             archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino
         )
+        self._config = config
+        self._examined_index = -1
         self._archive = archive
         self._archive_lock = asyncio.Lock()
         self._file_server = ArchiveFileServer(config.archive_path, self._archive_lock)
@@ -91,6 +94,9 @@ class Archiver:
             self._head_changed.clear()
             try:
                 await self._catch_up()
+            except ChainError as error:
+                await self._examine_rejection(error)
+                await asyncio.sleep(_ERROR_RETRY_SECONDS)
             except sqlite3.OperationalError as error:
                 logger.error("cannot write the archive at head_index=%d: %s", self.status.head_index, error)
                 await asyncio.sleep(_ERROR_RETRY_SECONDS)
@@ -105,12 +111,20 @@ class Archiver:
             if isinstance(error, CorruptLogError):
                 self.status = replace(self.status, corrupt_read_time=time.monotonic())
             await self._copy_from_peers()
-        except ChainError as error:
-            # The archive is at fault only if a peer has applied the entry. Otherwise the entry is, and
-            # discarding the archive would discard it on every replica.
-            logger.error("cannot apply the log after head_index=%d: %s", self.status.head_index, error)
-            await self._copy_from_peers()
-            await asyncio.sleep(_ERROR_RETRY_SECONDS)
+
+    async def _examine_rejection(self, error: ChainError) -> None:
+        """Raise `DamagedArchiveError` if this archive, and not the rejected entry, is at fault.
+
+        The word of one peer is not enough: the entry may come from that peer's damaged archive.
+        """
+        head_index = self.status.head_index
+        logger.error("cannot apply the entry after head_index=%d: %s", head_index, error)
+        statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
+        if sum(bool(s and s.head_index > head_index) for s in statuses) >= self._config.majority_count:
+            raise DamagedArchiveError(f"a majority of archives applied what this one rejects: {error}")
+        if self._examined_index != head_index:
+            self._examined_index = head_index
+            await asyncio.to_thread(verify_archive, self._config.archive_path)
 
     async def _copy_from_log(self) -> None:
         while entries := await self.log.read_entries(self.status.head_index + 1, BATCH_ENTRY_COUNT):
@@ -131,10 +145,7 @@ class Archiver:
                 entries = await peer.fetch_entries(self.status.head_index + 1)
                 if not entries:
                     break
-                try:
-                    await self._append_entries(entries)
-                except ChainError as error:
-                    raise DamagedArchiveError(f"the archive diverges from {peer.url}: {error}") from error
+                await self._append_entries(entries)
 
     async def _append_entries(self, entries: Sequence[bytes]) -> None:
         await self._use_archive(lambda: self._archive.append_entries(entries))

@@ -20,8 +20,8 @@ from fleetgrad.server.cluster.maintenance import maintain_etcd
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
 
-# A large archive is verified after the replica is back in service, which bounds the restart time.
-_LARGE_ARCHIVE_BYTES = 100_000_000
+# A large archive is verified completely only after the replica serves, which bounds the restart time.
+_LARGE_ARCHIVE_BYTES = 30_000_000
 _LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
 
@@ -43,10 +43,9 @@ async def _run_archiver(config: ReplicaConfig) -> None:
             await copy_archive_from_peer(session, create_peer_clients(config, session), config.archive_path)
         with detect_damage():
             archive = Archive(config.archive_path)
-        delay_seconds = _LARGE_ARCHIVE_DELAY_SECONDS
-        if config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES:
-            verify_archive(config.archive_path)
-            delay_seconds = _VERIFICATION_INTERVAL_SECONDS
+        is_small = config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES
+        verify_archive(config.archive_path, is_complete=is_small)
+        delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_small else _LARGE_ARCHIVE_DELAY_SECONDS
         archiver = Archiver(config, session, archive)
         async with serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()):
             await asyncio.gather(
