@@ -60,11 +60,11 @@ def check_lag_only_on_arrival(monkeypatch):
     """The gateway holds only fresh submissions, and the round trusts it."""
     accept_submission, select_candidates = Gateway._accept_submission, rounds.select_candidates
 
-    def accept_if_fresh(gateway, session, schedule, submission):
+    def accept_if_fresh(gateway, session, submission, digest):
         is_decided = gateway._committed.find_decision(session.agent_index, submission.sequence)
         if submission.base_version < gateway._committed.state.min_base_version and not is_decided:
             return Outcome(submission.sequence, OutcomeCode.STALE)
-        return accept_submission(gateway, session, schedule, submission)
+        return accept_submission(gateway, session, submission, digest)
 
     def select_at_any_lag(archive, candidates):
         state = archive.state

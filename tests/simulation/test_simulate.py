@@ -18,6 +18,7 @@ SMALL_NETWORK = [
     "fleet.online_count=300",
     "coordinator.min_window_rounds=3",
     "evaluation.episode_count=300",
+    "learning.episodes_per_gradient=16",
 ]
 
 
