@@ -33,7 +33,7 @@ class LearningConfig(Section, frozen=True):
 
     algorithm: str = "default"
     episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 64
-    """The return that undetectable attackers can cost falls in proportion to this count."""
+    """The return that undetectable attackers can cost falls as one over this count."""
     discount: Annotated[float, Meta(gt=0, le=1)] = 1.0
     step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0
     """Of the first step, in the Fisher metric, per unit of mean normalized advantage."""
@@ -52,7 +52,7 @@ class LearningConfig(Section, frozen=True):
     false_rejection_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.02
     """Bounds the chance that the concentration filter refuses an honest gradient."""
 
-    # The remaining settings exist for ablations. Each default is the best one measured.
+    # These exist for ablations. journal/defence.md and journal/step-size.md give their gains.
     corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
     staleness: Literal["control_variate", "discard", "none"] = "control_variate"
     collusion_filter: bool = True
