@@ -169,6 +169,11 @@ def test_adaptive_attack_makes_the_unfiltered_step_lower_the_return():
     assert evaluate_step(crafted.gradients) < initial < evaluate_step(context.own_gradients)
 
 
+def test_adaptive_attack_crafts_rows_in_a_round_smaller_than_the_adversary_bound(context):
+    small_context = replace(context, honest=replace(context.honest, adversary_bound=2 * HONEST_COUNT))
+    assert np.isfinite(Adaptive().craft_rows(small_context).gradients).all()
+
+
 def test_oracle_calls_do_not_change_the_learner(context):
     versions = np.full(ADVERSARY_COUNT, PARENT_VERSION)
     expected = predict_delta(context, context.own_gradients, versions)

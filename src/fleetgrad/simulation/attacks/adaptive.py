@@ -53,7 +53,7 @@ def predict_delta(context: AttackContext, rows: FloatArray, base_versions: IntAr
         np.concatenate([rows, honest.gradients], dtype=np.float32),
         np.concatenate([base_versions, honest.base_versions]),
         np.concatenate([context.own_agent_indexes, honest.agent_indexes]),
-        honest.adversary_bound,
+        min(honest.adversary_bound, len(rows) + len(honest.gradients) - 1),  # a paused round can be smaller
     )
     result = context.get_learner().compute_step(context.step, batch)
     return np.zeros_like(result.delta) if result.pause_reason else result.delta
