@@ -6,6 +6,7 @@ MAX_ROUND_TRIP_SECONDS = 1500.0
 """Two delays of 600 s, with margin. A reply that takes longer is ignored."""
 _INITIAL_TIMEOUT_SECONDS = 4.0
 _TIMEOUT_MARGIN_SECONDS = 1.5
+_FIRST_RETRY_SPREAD_SECONDS = 8.0
 _MAX_BACKOFF_SECONDS = 240.0
 _FAILURE_COUNT_FOR_OUTAGE = 3
 
@@ -18,6 +19,7 @@ class Link:
         self.resume_time = float("-inf")
         """Nothing is sent before this time."""
         self._replica_count = replica_count
+        self._stride = 0
         self._rng = rng
         self._failure_count = 0
 
@@ -50,8 +52,12 @@ class Link:
     def record_failure(self, now: float) -> None:
         """Leave the replica. From the second consecutive failure, also back off with jitter."""
         if self._replica_count > 1:
-            offset = self._rng.randrange(1, self._replica_count)
-            self.replica_index = (self.replica_index + offset) % self._replica_count
+            # Three and five are prime, so one stride tries every replica before it repeats one.
+            self._stride = self._stride or self._rng.randrange(1, self._replica_count)
+            self.replica_index = (self.replica_index + self._stride) % self._replica_count
+            if self.round_trip_seconds is None and not self._failure_count:
+                # Agents that started together must not all time out into the next replica together.
+                self.suspend_until(now + self._rng.uniform(0, _FIRST_RETRY_SPREAD_SECONDS))
         if self._failure_count:
             backoff_seconds = min(3.0 ** min(self._failure_count, 8), _MAX_BACKOFF_SECONDS)
             self.suspend_until(now + backoff_seconds * self._rng.uniform(0.5, 1.0))
