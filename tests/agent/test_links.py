@@ -29,6 +29,7 @@ def measure_slot_shares(world, controllers, hours):
     [
         ({}, [0.5, 30, 300, 600]),
         ({"min_window_rounds": 3}, [0.5, 600]),
+        ({"min_window_rounds": 24}, [0.5, 600]),
         ({"max_version_lag": 20}, [0.5, 30, 200]),
         ({"round_seconds": 2 * HOUR}, [0.5, 600]),
     ],

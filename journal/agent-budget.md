@@ -1,0 +1,57 @@
+# The byte budget, outages and storage
+
+## Problem
+
+The budget must hold over any sliding hour, on a device with no trustworthy clock, that loses power at any time, and whose
+replies may arrive 20 minutes late. Counting bytes after the fact cannot do that: the replies are already on their way.
+
+## Decision
+
+A request is sent only if the last hour's bytes, the reservations of all requests in flight, and its own largest reply fit.
+The meter is saved before every transmission. After a restart it assumes that no time has passed. A property test measures at
+the link, through restart loops, outages, lost policies and changes of address and delay, at budgets from 5,000 to 100,000.
+
+The cost is the reservations. With 30,000 bytes, links up to 200 s keep 0.98 of their slots, but a 600 s link keeps 0.78 (first
+version: 0.72), since five fetches in flight reserve a fifth of the budget. Reserving the expected size would recover that and
+lose the guarantee, so it stays.
+
+## What the first version got wrong
+
+It passed the simulator's normal runs. These appeared only under the tests' faults. All figures are from virtual time with
+the default message sizes, before and after.
+
+| Defect | Before | After | Change |
+|---|---|---|---|
+| In an outage, every wake-up retransmitted the whole outbox | 182,500 bytes in the worst hour (normal: 22,000); 113,700 on a 30 s link | 5,200; 7,200 | After three failures, only one small probe |
+| With a tight budget, routine fetches used up the bytes that a download needed, and kept replacing it | A 4-part update with 20,000 bytes: not done in 4 hours | 17 minutes | No fetch of the latest version while it could not complete a policy |
+| The whole policy was saved at every version | 5.8 MB per hour, 51 GB a year on flash | 0.09 MB per hour | Differences from alternating checkpoints |
+| The whole download was saved at every part | 63 MB for a full catch-up | 8 MB | Saved every 8 parts |
+
+Found by reading, and covered by tests, but not measured before the fix:
+
+- The meter aged only through saves, and a blocked agent did not save. One that restarted often stayed blocked for ever.
+- Replies to the previous process arrive at a closed port, where the carrier bills them and the meter does not see them. A
+  restart now counts its reservations as used, 25 minutes later.
+- The state was not tied to the cluster. After provisioning for a new one, the saved `highest_version_seen` would have made
+  every replica answer `CATCHING_UP` until it had passed the old cluster's version.
+
+A wrong guess: a per-submission backoff should be enough for a path that loses only large datagrams, where probes succeed and
+reset the link's backoff. It was not (101,900 bytes an hour), since every new gradient started a backoff of its own. No new
+gradient is now requested while one has gone unanswered five times.
+
+## Catch-up
+
+With all 512 blocks changed, the update is 304,000 bytes. Loss is 2%.
+
+| Link and budget | First version | Now | Bytes now | Worst hour now |
+|---|---|---|---|---|
+| 0.5 s, 300,000 | 70 min | 67 min | 359,000 | 267,000 |
+| 600 s, 300,000 | 3.5 h | 2.7 h | 413,000 | 210,000 |
+| 0.5 s, 30,000 | 17.7 h | 15.2 h | 388,000 | 26,900 |
+
+## Steady traffic
+
+A window costs about 125 bytes for the fetch, 175 plus the update for its reply, 590 for the submission and 140 for its reply.
+Sending the next block only if the rotation may come within one window of the slot, instead of two, saved 2% (22,800 to 22,300
+bytes an hour). Merging the submission with the next fetch would save about 220 bytes, but would add a window to every
+gradient's lag, so it was not built. The rest is payload, which the learner's block size and lattice set.

@@ -1,0 +1,95 @@
+# Giving slow links their share of slots
+
+## Problem
+
+An agent has one slot per window of 240 s, and a round trip can take 1,200 s. An agent that fetched, computed and submitted
+in sequence would use one slot in eight. The fleet's gradient would then describe the buildings with good reception, and the
+adversaries, whose links are fast, would be a larger share of each round.
+
+The first planner already ran two cursors over the slots, one for fetches and one for submissions. The question was how
+close to one gradient per slot that comes, and where it does not.
+
+## Measurement
+
+Real agents against the real gateway and round logic in virtual time (`tests/agent/harness.py`), always online, 8 agents per
+delay, 5 hours after 2 of warm-up, delays varying by 20% per packet, 2% loss each way. The figure is the share of windows
+with an applied gradient, counted from the committed manifests. Each has 600 slots, so differences of 0.02 are noise.
+
+| `max_version_lag` | One-way delay, s | First planner | Now |
+|---|---|---|---|
+| 60 | 0.5 | 1.00 | 1.00 |
+| 60 | 30 | 0.98 | 0.98 |
+| 60 | 200 | 0.97 | 0.97 |
+| 60 | 500 | 0.93 | 0.96 |
+| 60 | 600 | 0.95 | 0.95 |
+| 20 | 100 | 0.97 | 0.97 |
+| 20 | 200 | 0.84 | 0.94 |
+| 20 | 240 | 0.34 | 0.84 |
+| 20 | 270 | 0.04 | 0.56 |
+| 20 | 300 | 0.01 | 0.06 |
+
+With windows of 24 rounds the shares are 1.00, 0.96 and 0.94 at 0.5, 200 and 600 s, and at lag 20 they are 0.91 at 200 s and
+0.78 at 240 s.
+
+At lag 60 the first planner was already at the floor: a lost submission cannot be repeated before its slot on any link
+slower than a few seconds, which costs the loss rate (0.89 at 30 s with 10% loss).
+
+At lag 20 it gave up early. A gradient's lag is at least the round trip, so 300 s each way is the physical limit, but the
+planner added four mean deviations of margin to the round trip, found the policy too old, and skipped the slot. Three changes:
+
+1. When the lag limit binds, the fetch gives up margin instead of leaving too early.
+2. A slot that is due without a usable policy waits for one until the last moment, instead of being skipped.
+3. The estimate of the round clock is averaged. One sample is off by half the difference of its two delays.
+
+Each alone, at lag 20, in another run with smaller messages:
+
+| Changes | 200 s | 240 s | 270 s |
+|---|---|---|---|
+| None | 0.84 | 0.37 | 0.04 |
+| 1 | 0.84 | 0.47 | 0.10 |
+| 2 | 0.92 | 0.47 | 0.17 |
+| 3 | 0.85 | 0.34 | 0.03 |
+| 1 and 2 | 0.91 | 0.76 | 0.48 |
+| All | 0.93 | 0.81 | 0.56 |
+
+The first two need each other: a later fetch is useless if the slot does not wait for its reply. The third gains nothing
+alone, and a little once the margins are gone.
+
+## Where the share is still lower: the start of a session
+
+With churn (sessions of 2 hours on average, 146 online hours per row, counted from the manifests):
+
+| One-way delay, s | New IP address in each session | Same address |
+|---|---|---|
+| 0.5 | 1.00 | |
+| 200 | 0.87 | 0.92 |
+| 600 | 0.71 | 0.80 |
+
+A returning agent cannot compute before it has the policy, which takes one round trip, and a new address needs another for
+its cookie. `exp(-4 * delay / 7200)` predicts 0.89 and 0.72 for the first column, so nothing else is lost.
+
+`fleetgrad simulate scenarios/murrow.toml` shows the same, with windows of 8 rounds, no attack, 200 agents online for 6 hours
+and a 4-neuron policy to save time. The figures are `applied_per_online_hour`, where 15 is every slot:
+
+| `max_version_lag` | Group | First planner | Now |
+|---|---|---|---|
+| 60 | All agents | 13.0 | 13.2 |
+| 60 | Links of 200 s or more | 8.3 | 9.1 |
+| 20 | All agents | 11.9 | 12.2 |
+| 20 | Links of 200 s or more | 1.2 | 2.4 |
+
+These are lower than the manifests' counts: the report counts the outcomes that agents heard, and a slow agent hears those
+of a session's last half hour only in its next session.
+
+Considered for the cookie's round trip, and not built:
+
+- **Pad the first fetch**, so that it needs no cookie. It brings one part, and an update after hours offline has several. The
+  rest take a second round trip, and the policy is then twice as old as with a cookie.
+- **Several padded fetches for a predicted version.** It would install a version that was never confirmed as the head.
+- **Trust any authenticated request.** A compromised device could then use a gateway as an amplifier.
+
+## Outcomes on a slow link
+
+The first agent asked for an outcome only after the submission's own reply had come back, so an outcome took two round trips,
+and with windows of 3 rounds that is more than the 16 submissions that the outbox holds. The query now leaves as soon as it would arrive after the
+slot. If the submission was lost, the answer is `UNKNOWN`, which also triggers the retransmission.
