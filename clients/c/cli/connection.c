@@ -1,0 +1,207 @@
+#include "connection.h"
+
+#include "system.h"
+
+#include <errno.h>
+#include <inttypes.h>
+#include <netdb.h>
+#include <sodium.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/socket.h>
+
+enum {
+    MIN_RETRY_MILLISECONDS = 1000,
+    MAX_BACKOFF_MILLISECONDS = 240000,
+    MAX_POLL_MILLISECONDS = 60000,
+    /* After this many new cookies in one exchange, the address is assumed to change with every request. */
+    PADDING_COOKIE_COUNT = 2,
+};
+
+/* The state of one call of exchange_request. */
+typedef struct {
+    int64_t backoff_milliseconds, retry_time;
+    bool needs_failover;
+    unsigned new_cookie_count;
+} retry_state;
+
+void init_connection(udp_connection *connection, const provisioning *device, state_store *store,
+                     uint32_t timeout_seconds) {
+    *connection = (udp_connection){
+        .device = device,
+        .store = store,
+        .timeout_seconds = timeout_seconds,
+        .deadline = get_monotonic_milliseconds() + 1000 * (int64_t)timeout_seconds,
+        .sockets = {{.fd = -1, .events = POLLIN}, {.fd = -1, .events = POLLIN}},
+    };
+}
+
+void cancel_requests(udp_connection *connection) {
+    connection->sent_count = 0;
+}
+
+/* Returns the timeout of one poll towards `end_time`: 0 once that has passed. */
+static int compute_poll_timeout(const udp_connection *connection, int64_t end_time) {
+    int64_t now = get_monotonic_milliseconds();
+    if (now >= connection->deadline)
+        exit_with_error("timeout_seconds=%" PRIu32 " expired (%s); it is safe to repeat the command",
+                        connection->timeout_seconds, connection->last_failure);
+    int64_t timeout = (end_time < connection->deadline ? end_time : connection->deadline) - now;
+    return timeout < 0 ? 0 : timeout > MAX_POLL_MILLISECONDS ? MAX_POLL_MILLISECONDS : (int)timeout;
+}
+
+void sleep_milliseconds(const udp_connection *connection, int64_t milliseconds) {
+    int64_t end_time = get_monotonic_milliseconds() + milliseconds;
+    for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;)
+        poll(NULL, 0, timeout);
+}
+
+/* A failure is handled like a lost datagram. Devices start at different replicas, and each cycle through the
+ * replicas uses the next address of each host. */
+static void send_datagram(udp_connection *connection, const uint8_t *datagram, size_t size) {
+    const provisioning *device = connection->device;
+    const replica_address *replica =
+        &device->replicas[(device->keys.agent_id + connection->failover_count) % device->replica_count];
+    char port[sizeof "65535"];
+    snprintf(port, sizeof port, "%" PRIu16, replica->udp_port);
+    struct addrinfo hints = {.ai_socktype = SOCK_DGRAM, .ai_flags = AI_NUMERICSERV}, *addresses;
+    int error = getaddrinfo(replica->host, port, &hints, &addresses);
+    if (error) {
+        fprintf(stderr, "warning: cannot resolve host=%s: %s\n", replica->host, gai_strerror(error));
+        return;
+    }
+    const struct addrinfo *address = addresses;
+    for (size_t index = 0; index < connection->failover_count / device->replica_count; index++)
+        address = address->ai_next ? address->ai_next : addresses;
+    int *descriptor = &connection->sockets[address->ai_family == AF_INET6].fd;
+    if (*descriptor < 0)
+        *descriptor = socket(address->ai_family, SOCK_DGRAM, 0);
+    if (*descriptor < 0 || sendto(*descriptor, datagram, size, 0, address->ai_addr, address->ai_addrlen) < 0)
+        fprintf(stderr, "warning: cannot send to host=%s udp_port=%s: %s\n", replica->host, port,
+                strerror(errno));
+    freeaddrinfo(addresses);
+}
+
+static void send_request(udp_connection *connection, fg_request *request) {
+    session_record *session = connection->store->session;
+    if (session->last_counter == UINT32_MAX)
+        exit_with_error("counter=%" PRIu32 " cannot increase", session->last_counter);
+    request->counter = ++session->last_counter;
+    request->highest_version_seen = session->highest_version_seen;
+    memcpy(request->cookie, session->cookie, FG_COOKIE_SIZE);
+    /* The counter and the submission are durable before the request is sent. */
+    save_session(connection->store);
+
+    sent_request *sent = &connection->in_flight[connection->sent_count++ % MAX_IN_FLIGHT_COUNT];
+    randombytes_buf(sent->nonce, FG_NONCE_SIZE);
+    sent->send_time = get_monotonic_milliseconds();
+    uint8_t plaintext[FG_MAX_REQUEST_SIZE], datagram[FG_MAX_DATAGRAM_SIZE];
+    size_t size;
+    if (fg_encode_request(&connection->device->model, request, plaintext, &size) != FG_OK ||
+        fg_seal_request(&connection->device->keys, sent->nonce, plaintext, size, datagram, &size) != FG_OK)
+        exit_with_error("cannot encode the request with counter=%" PRIu32, request->counter);
+    send_datagram(connection, datagram, size);
+}
+
+/* Returns whether the next datagram of a socket is a valid reply to a request in flight. */
+static bool read_reply(udp_connection *connection, int descriptor, fg_reply *reply) {
+    uint8_t datagram[FG_MAX_DATAGRAM_SIZE + 1], nonce[FG_NONCE_SIZE],
+        *plaintext = connection->reply_plaintext;
+    ssize_t datagram_size = recv(descriptor, datagram, sizeof datagram, MSG_DONTWAIT);
+    size_t size;
+    if (datagram_size < 0 ||
+        fg_open_reply(&connection->device->keys, datagram, (size_t)datagram_size, nonce, plaintext, &size) !=
+            FG_OK ||
+        fg_decode_reply(plaintext, size, reply) != FG_OK)
+        return false;
+    for (size_t index = 0; index < connection->sent_count && index < MAX_IN_FLIGHT_COUNT; index++)
+        if (memcmp(connection->in_flight[index].nonce, nonce, FG_NONCE_SIZE) == 0) {
+            connection->round_trip_milliseconds =
+                get_monotonic_milliseconds() - connection->in_flight[index].send_time;
+            return true;
+        }
+    return false;
+}
+
+static bool receive_reply(udp_connection *connection, int64_t end_time, fg_reply *reply) {
+    for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;) {
+        if (poll(connection->sockets, 2, timeout) <= 0)
+            continue;
+        for (size_t index = 0; index < 2; index++)
+            if (connection->sockets[index].revents &&
+                read_reply(connection, connection->sockets[index].fd, reply))
+                return true;
+    }
+    return false;
+}
+
+static void schedule_retry(retry_state *retry, int64_t delay_milliseconds, bool needs_failover) {
+    uint32_t max_jitter = (uint32_t)(delay_milliseconds / 4);
+    retry->retry_time =
+        get_monotonic_milliseconds() + delay_milliseconds + randombytes_uniform(max_jitter + 1);
+    retry->needs_failover = needs_failover;
+}
+
+static void handle_refusal(udp_connection *connection, const fg_reply *refusal, fg_request *request,
+                           retry_state *retry) {
+    session_record *session = connection->store->session;
+    switch (refusal->refusal_reason) {
+    case FG_REFUSAL_NO_QUORUM:
+    case FG_REFUSAL_CATCHING_UP:
+        connection->last_failure = refusal->refusal_reason == FG_REFUSAL_NO_QUORUM ? "refused as NO_QUORUM"
+                                                                                   : "refused as CATCHING_UP";
+        schedule_retry(retry,
+                       refusal->refusal_value > retry->backoff_milliseconds ? refusal->refusal_value
+                                                                            : retry->backoff_milliseconds,
+                       true);
+        break;
+    case FG_REFUSAL_OVERLOADED:
+        connection->last_failure = "refused as OVERLOADED";
+        schedule_retry(retry, refusal->refusal_value, false);
+        break;
+    case FG_REFUSAL_ADDRESS_UNVALIDATED:
+        /* With the cookie of the latest request, it is the late refusal of an earlier one. */
+        if (memcmp(refusal->cookie, request->cookie, FG_COOKIE_SIZE) == 0)
+            break;
+        request->is_padded = ++retry->new_cookie_count >= PADDING_COOKIE_COUNT;
+        schedule_retry(retry, 0, false);
+        break;
+    case FG_REFUSAL_REPLAYED:
+        if (refusal->refusal_value > session->last_counter)
+            session->last_counter = refusal->refusal_value;
+        schedule_retry(retry, 0, false);
+        break;
+    case FG_REFUSAL_INCOMPATIBLE:
+        exit_with_error("refused as INCOMPATIBLE: message_version or spec is not the cluster's; "
+                        "update the firmware or the provisioning file");
+    case FG_REFUSAL_REVOKED:
+        exit_with_error("refused as REVOKED: the operator has revoked this device");
+    default:
+        exit_with_error("refused as MALFORMED: counter=%" PRIu32 " is not a valid request", request->counter);
+    }
+}
+
+void exchange_request(udp_connection *connection, fg_request *request, reply_handler *handle_reply,
+                      void *context) {
+    retry_state retry = {.backoff_milliseconds = MIN_RETRY_MILLISECONDS};
+    connection->last_failure = "no reply: the replicas are unreachable or the device is not enrolled";
+    for (;;) {
+        send_request(connection, request);
+        schedule_retry(&retry, retry.backoff_milliseconds + 2 * connection->round_trip_milliseconds, true);
+        for (fg_reply reply; receive_reply(connection, retry.retry_time, &reply);) {
+            memcpy(connection->store->session->cookie, reply.cookie, FG_COOKIE_SIZE);
+            if (reply.refusal_reason != FG_SERVED) {
+                handle_refusal(connection, &reply, request, &retry);
+            } else if (handle_reply(context, &reply, request)) {
+                connection->last_failure = "the outcome is not terminal yet";
+                return;
+            }
+        }
+        if (retry.needs_failover) {
+            connection->failover_count++;
+            retry.backoff_milliseconds *= 2;
+            if (retry.backoff_milliseconds > MAX_BACKOFF_MILLISECONDS)
+                retry.backoff_milliseconds = MAX_BACKOFF_MILLISECONDS;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+/* Exchanges over UDP: cookies, counters, refusals, retries and failover. */
+#ifndef FLEETGRAD_CONNECTION_H
+#define FLEETGRAD_CONNECTION_H
+
+#include "store.h"
+
+#include <poll.h>
+
+enum {
+    MAX_IN_FLIGHT_COUNT = 64
+};
+
+typedef struct {
+    uint8_t nonce[FG_NONCE_SIZE];
+    int64_t send_time;
+} sent_request;
+
+/* Times are monotonic milliseconds. */
+typedef struct {
+    const provisioning *device;
+    state_store *store;
+    uint32_t timeout_seconds;
+    int64_t deadline, round_trip_milliseconds;
+    struct pollfd sockets[2]; /* IPv4 and IPv6. */
+    size_t failover_count, sent_count;
+    sent_request in_flight[MAX_IN_FLIGHT_COUNT];
+    const char *last_failure;
+    uint8_t reply_plaintext[FG_MAX_REPLY_SIZE];
+} udp_connection;
+
+/* Is called with each served reply, also a late one. Returns true to end the exchange, and may otherwise
+ * change the request for the next retry. */
+typedef bool reply_handler(void *context, const fg_reply *reply, fg_request *request);
+
+/* Once `timeout_seconds` have passed, the functions that wait exit the process. */
+void init_connection(udp_connection *connection, const provisioning *device, state_store *store,
+                     uint32_t timeout_seconds);
+
+/* Makes later exchanges ignore the replies to all requests so far. */
+void cancel_requests(udp_connection *connection);
+
+/* Fills in the header of `request`, and sends it until `handle_reply` returns true. */
+void exchange_request(udp_connection *connection, fg_request *request, reply_handler *handle_reply,
+                      void *context);
+
+void sleep_milliseconds(const udp_connection *connection, int64_t milliseconds);
+
+#endif

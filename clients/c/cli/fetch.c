@@ -1,0 +1,78 @@
+#include "operations.h"
+#include "system.h"
+
+#include <inttypes.h>
+#include <stdlib.h>
+#include <string.h>
+
+typedef struct {
+    session_record *session;
+    fg_download download;
+} fetch_context;
+
+/* Ends the exchange when the download is complete or restarted, or no more replies are expected. */
+static bool handle_part(void *argument, const fg_reply *reply, fg_request *request) {
+    fetch_context *context = argument;
+    if (!reply->has_part)
+        exit_with_error("the reply to a fetch has no part: the device is REVOKED");
+    const fg_update_header *header = &reply->part.header;
+    if (header->target_version < context->session->highest_version_seen)
+        return false;
+    fg_status status = fg_add_part(&context->download, &reply->part);
+    if (status == FG_TOO_LARGE)
+        exit_with_error("part_count=%" PRIu16 " exceeds max_part_count=%zu", header->part_count,
+                        context->download.max_part_count);
+    if (status != FG_OK)
+        return false;
+    context->session->highest_version_seen = header->target_version;
+
+    fg_fetch *requested = &request->fetch, missing = fg_plan_fetch(&context->download);
+    int end_part = requested->first_part + requested->part_count;
+    if (!reply->is_address_validated || missing.part_count == 0 || missing.first_part >= end_part ||
+        missing.first_part < requested->first_part)
+        return true;
+    if (missing.first_part + missing.part_count > end_part)
+        missing.part_count = (uint8_t)(end_part - missing.first_part);
+    *requested = missing;
+    return false;
+}
+
+static void download_update(udp_connection *connection, fetch_context *context) {
+    cancel_requests(connection);
+    fg_request request = {0};
+    while ((request.fetch = fg_plan_fetch(&context->download)).part_count)
+        exchange_request(connection, &request, handle_part, context);
+}
+
+size_t fetch_policy(udp_connection *connection) {
+    const fg_model *model = &connection->device->model;
+    policy_record *policy = connection->store->policy;
+    fetch_context context = {.session = connection->store->session};
+    const fg_update_header *header = &context.download.header;
+    size_t max_part_count = fg_get_max_part_count(model);
+    uint8_t *data = allocate_zeroed(max_part_count, FG_PART_SIZE);
+    bool *is_part_received = allocate_zeroed(max_part_count, sizeof(bool));
+    if (context.session->highest_version_seen < policy->version)
+        context.session->highest_version_seen = policy->version;
+
+    for (uint64_t base_version = policy->version;; base_version = 0) {
+        fg_init_download(&context.download, base_version, data, is_part_received, max_part_count);
+        download_update(connection, &context);
+        if (header->base_version == 0)
+            memset(policy->coefficients, 0, model->coefficient_count * sizeof(int32_t));
+        if (fg_apply_update(model, data, context.download.data_size, header->policy_digest,
+                            policy->coefficients) == FG_OK)
+            break;
+        if (header->base_version == 0)
+            exit_with_error("the update from base_version=0 to target_version=%" PRIu64
+                            " does not match its policy_digest",
+                            header->target_version);
+    }
+    policy->version = header->target_version;
+    save_session(connection->store);
+    if (header->base_version != header->target_version)
+        save_policy(connection->store);
+    free(data);
+    free(is_part_received);
+    return header->part_count;
+}

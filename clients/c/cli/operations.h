@@ -1,0 +1,14 @@
+/* The two operations of the program. Both can be repeated after a crash at any point. */
+#ifndef FLEETGRAD_OPERATIONS_H
+#define FLEETGRAD_OPERATIONS_H
+
+#include "connection.h"
+
+/* Downloads, verifies and saves the latest policy. Returns the part count of its update. */
+size_t fetch_policy(udp_connection *connection);
+
+/* Submits gradient[parameter_count] unless it is the saved submission, then prints and returns its terminal
+ * outcome. An undecided submission of another gradient is completed and printed first. */
+fg_outcome_code submit_gradient(udp_connection *connection, const float *gradient, uint64_t base_version);
+
+#endif

@@ -1,0 +1,84 @@
+#include "store.h"
+
+#include "system.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+
+enum {
+    STORE_FORMAT_VERSION = 1
+};
+
+static void lock_directory(const char *directory) {
+    if (mkdir(directory, 0700) != 0 && errno != EEXIST)
+        exit_with_error("cannot create state_directory=%s: %s", directory, strerror(errno));
+    sync_parent_directory(directory);
+    char *path = join_strings(directory, "/lock");
+    int descriptor = open(path, O_RDWR | O_CREAT, 0600);
+    if (descriptor < 0)
+        exit_with_error("cannot open %s: %s", path, strerror(errno));
+    if (fcntl(descriptor, F_SETLK, &(struct flock){.l_type = F_WRLCK, .l_whence = SEEK_SET}) != 0)
+        exit_with_error("state_directory=%s is in use by another process: %s", directory, strerror(errno));
+    free(path);
+}
+
+static void compute_checksum(const void *record, size_t size, uint8_t checksum[FG_HASH_SIZE]) {
+    fg_compute_hash(checksum, (const uint8_t *)record + FG_HASH_SIZE, size - FG_HASH_SIZE);
+}
+
+/* Returns the saved record, or NULL if it is absent or damaged. */
+static record_header *read_record(const char *path, size_t expected_size, const record_owner *owner) {
+    struct stat status = {0};
+    if (stat(path, &status) != 0 && errno == ENOENT)
+        return NULL;
+    size_t size;
+    record_header *record = read_file(path, (size_t)status.st_size, &size);
+    uint8_t checksum[FG_HASH_SIZE];
+    if (size >= sizeof *record)
+        compute_checksum(record, size, checksum);
+    if (size < sizeof *record || memcmp(checksum, record->checksum, FG_HASH_SIZE) != 0) {
+        fprintf(stderr, "warning: ignoring %s, whose checksum is wrong\n", path);
+        free(record);
+        return NULL;
+    }
+    if (size != expected_size || memcmp(&record->owner, owner, sizeof *owner) != 0)
+        exit_with_error("%s has another format_version, name or spec; use another state_directory", path);
+    return record;
+}
+
+static void *load_record(const char *path, size_t size, const record_owner *owner) {
+    record_header *record = read_record(path, size, owner);
+    if (!record) {
+        record = allocate_zeroed(1, size);
+        record->owner = *owner;
+    }
+    return record;
+}
+
+static void save_record(const char *path, void *record, size_t size) {
+    compute_checksum(record, size, ((record_header *)record)->checksum);
+    replace_file(path, record, size);
+}
+
+void open_store(state_store *store, const char *directory, const provisioning *device) {
+    lock_directory(directory);
+    record_owner owner = {.format_version = STORE_FORMAT_VERSION, .agent_id = device->keys.agent_id};
+    memcpy(owner.fingerprint, device->model.fingerprint, FG_FINGERPRINT_SIZE);
+    store->session_path = join_strings(directory, "/session");
+    store->policy_path = join_strings(directory, "/policy");
+    store->policy_size = sizeof *store->policy + device->model.coefficient_count * sizeof(int32_t);
+    store->session = load_record(store->session_path, sizeof *store->session, &owner);
+    store->policy = load_record(store->policy_path, store->policy_size, &owner);
+}
+
+void save_session(state_store *store) {
+    save_record(store->session_path, store->session, sizeof *store->session);
+}
+
+void save_policy(state_store *store) {
+    save_record(store->policy_path, store->policy, store->policy_size);
+}

@@ -1,0 +1,131 @@
+#include "operations.h"
+#include "system.h"
+
+#include <inttypes.h>
+#include <sodium.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+/* Sequence numbers that other gateways or the network may hold after the state was lost. */
+enum {
+    SKIPPED_SEQUENCE_COUNT = 16
+};
+
+static bool is_terminal(fg_outcome_code code) {
+    return code >= FG_OUTCOME_APPLIED && code < FG_OUTCOME_PENDING;
+}
+
+static bool copy_reply(void *destination, const fg_reply *reply, fg_request *request) {
+    if (request->submission || request->query_count) {
+        uint32_t sequence =
+            request->submission ? request->submission->sequence : request->queries[0].sequence;
+        if (reply->outcome_count != 1 || reply->outcomes[0].sequence != sequence)
+            return false;
+    }
+    *(fg_reply *)destination = *reply;
+    return true;
+}
+
+/* Allocates a sequence number above all that the cluster knows, and gets the current schedule. */
+static uint32_t allocate_sequence(udp_connection *connection, fg_schedule *schedule) {
+    session_record *session = connection->store->session;
+    fg_reply reply;
+    cancel_requests(connection);
+    exchange_request(connection, &(fg_request){.recovers_sequence = true}, copy_reply, &reply);
+    *schedule = reply.schedule;
+    uint64_t sequence = (uint64_t)session->last_sequence + 1;
+    if (reply.highest_sequence >= sequence)
+        sequence = (uint64_t)reply.highest_sequence + SKIPPED_SEQUENCE_COUNT + 1;
+    if (sequence > UINT32_MAX)
+        exit_with_error("sequence=%" PRIu64 " exceeds 32 bits", sequence);
+    return session->last_sequence = (uint32_t)sequence;
+}
+
+static void create_submission(udp_connection *connection, const float *gradient, uint64_t base_version,
+                              fg_submission *submission) {
+    const fg_model *model = &connection->device->model;
+    fg_schedule schedule;
+    uint32_t sequence = allocate_sequence(connection, &schedule);
+    uint16_t block_indexes[2];
+    size_t gradient_count = fg_select_blocks(model, &schedule, base_version, block_indexes);
+    float *block_gradient = allocate_zeroed(model->block_size, sizeof(float));
+    uint8_t *buffer = allocate_zeroed(gradient_count, model->encoded_gradient_size);
+    fg_block_gradient gradients[2];
+    for (size_t index = 0; index < gradient_count; index++) {
+        uint8_t *encoded = buffer + index * model->encoded_gradient_size;
+        fg_project_gradient(model, gradient, block_indexes[index], block_gradient);
+        fg_encode_gradient(model, block_gradient, (uint8_t)randombytes_random(), encoded);
+        gradients[index] = (fg_block_gradient){block_indexes[index], encoded};
+    }
+    if (fg_create_submission(model, sequence, base_version, gradients, gradient_count, submission) != FG_OK)
+        exit_with_error("gradient_count=%zu gradients of encoded_gradient_size=%zu exceed a datagram",
+                        gradient_count, model->encoded_gradient_size);
+    free(buffer);
+    free(block_gradient);
+}
+
+/* Returns the milliseconds until the next request about an outcome that is not terminal. */
+static int64_t compute_wait(const fg_schedule *schedule, const fg_outcome *outcome) {
+    int64_t round_milliseconds = schedule->round_milliseconds, commit_milliseconds = round_milliseconds / 4;
+    if (outcome->code == FG_OUTCOME_UNKNOWN)
+        return 0;
+    if (outcome->code != FG_OUTCOME_PENDING)
+        return schedule->window_rounds * round_milliseconds;
+    if (outcome->value < schedule->round_index)
+        return commit_milliseconds;
+    uint64_t round_count = outcome->value - schedule->round_index;
+    return schedule->remaining_milliseconds + commit_milliseconds +
+           (int64_t)(round_count < UINT16_MAX ? round_count : UINT16_MAX) * round_milliseconds;
+}
+
+/* Sends the saved submission until its outcome is terminal, and saves the outcome. */
+static void wait_for_outcome(udp_connection *connection) {
+    session_record *session = connection->store->session;
+    fg_request request = {.queries = {fg_create_query(&session->submission)}};
+    for (bool is_held = false; !is_terminal(session->outcome.code);) {
+        request.submission = is_held ? NULL : &session->submission;
+        request.query_count = is_held;
+        fg_reply reply;
+        cancel_requests(connection);
+        exchange_request(connection, &request, copy_reply, &reply);
+        session->outcome = reply.outcomes[0];
+        is_held = session->outcome.code == FG_OUTCOME_PENDING || session->outcome.code == FG_OUTCOME_PAUSED;
+        if (!is_terminal(session->outcome.code))
+            sleep_milliseconds(connection, compute_wait(&reply.schedule, &session->outcome));
+    }
+    save_session(connection->store);
+}
+
+static void print_outcome(const session_record *session) {
+    static const char *const names[] = {"APPLIED",  "STALE",     "FILTERED", "SUPERSEDED",
+                                        "CONFLICT", "MALFORMED", "REVOKED"};
+    printf("{\"sequence\": %" PRIu32 ", \"base_version\": %" PRIu64
+           ", \"outcome\": \"%s\", \"version\": %" PRIu64 "}\n",
+           session->outcome.sequence, session->base_version,
+           names[session->outcome.code - FG_OUTCOME_APPLIED], session->outcome.value);
+    fflush(stdout);
+}
+
+fg_outcome_code submit_gradient(udp_connection *connection, const float *gradient, uint64_t base_version) {
+    session_record *session = connection->store->session;
+    uint8_t gradient_hash[FG_HASH_SIZE];
+    fg_compute_hash(gradient_hash, gradient, connection->device->model.parameter_count * sizeof *gradient);
+    bool is_saved = session->base_version == base_version &&
+                    memcmp(session->gradient_hash, gradient_hash, FG_HASH_SIZE) == 0;
+    if (session->submission.sequence && !is_terminal(session->outcome.code)) {
+        wait_for_outcome(connection);
+        if (!is_saved)
+            print_outcome(session);
+    }
+    /* After CONFLICT the gradient can never be applied under its sequence number, so a new one is safe. */
+    for (; !is_saved || session->outcome.code == FG_OUTCOME_CONFLICT; is_saved = true) {
+        create_submission(connection, gradient, base_version, &session->submission);
+        session->base_version = base_version;
+        memcpy(session->gradient_hash, gradient_hash, FG_HASH_SIZE);
+        session->outcome = (fg_outcome){.code = FG_OUTCOME_UNKNOWN};
+        wait_for_outcome(connection);
+    }
+    print_outcome(session);
+    return session->outcome.code;
+}

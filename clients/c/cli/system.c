@@ -1,0 +1,74 @@
+#include "system.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <libgen.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+void exit_with_error(const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    fputs("error: ", stderr);
+    vfprintf(stderr, format, arguments);
+    fputc('\n', stderr);
+    va_end(arguments);
+    /* Callers still hold their buffers, so exit handlers, such as a leak check, must not run. */
+    fflush(NULL);
+    _Exit(EXIT_FAILURE);
+}
+
+void *allocate_zeroed(size_t count, size_t element_size) {
+    void *memory = calloc(count, element_size);
+    if (!memory)
+        exit_with_error("cannot allocate count=%zu elements of element_size=%zu", count, element_size);
+    return memory;
+}
+
+void *read_file(const char *path, size_t max_size, size_t *size) {
+    FILE *file = fopen(path, "rb");
+    char *data = allocate_zeroed(max_size + 1, 1);
+    *size = file ? fread(data, 1, max_size + 1, file) : 0;
+    if (!file || ferror(file))
+        exit_with_error("cannot read %s: %s", path, strerror(errno));
+    if (*size > max_size)
+        exit_with_error("%s exceeds max_size=%zu bytes", path, max_size);
+    fclose(file);
+    return data;
+}
+
+char *join_strings(const char *prefix, const char *suffix) {
+    size_t size = strlen(prefix) + strlen(suffix) + 1;
+    char *text = allocate_zeroed(size, 1);
+    snprintf(text, size, "%s%s", prefix, suffix);
+    return text;
+}
+
+void sync_parent_directory(const char *path) {
+    char *path_copy = join_strings(path, "");
+    int directory = open(dirname(path_copy), O_RDONLY);
+    if (directory < 0 || fsync(directory) != 0)
+        exit_with_error("cannot sync the directory of %s: %s", path, strerror(errno));
+    close(directory);
+    free(path_copy);
+}
+
+void replace_file(const char *path, const void *data, size_t size) {
+    char *temporary_path = join_strings(path, ".new");
+    FILE *file = fopen(temporary_path, "wb");
+    if (!file || fwrite(data, 1, size, file) != size || fflush(file) != 0 || fsync(fileno(file)) != 0 ||
+        fclose(file) != 0 || rename(temporary_path, path) != 0)
+        exit_with_error("cannot write %s: %s", path, strerror(errno));
+    sync_parent_directory(path);
+    free(temporary_path);
+}
+
+int64_t get_monotonic_milliseconds(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}

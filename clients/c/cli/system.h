@@ -1,0 +1,26 @@
+/* Errors, memory, files and time. A failure prints a message and exits with status 1. */
+#ifndef FLEETGRAD_SYSTEM_H
+#define FLEETGRAD_SYSTEM_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+_Noreturn void exit_with_error(const char *format, ...) __attribute__((format(printf, 1, 2)));
+
+void *allocate_zeroed(size_t count, size_t element_size);
+
+/* Returns the content of a file, followed by a zero byte. The caller frees it. */
+void *read_file(const char *path, size_t max_size, size_t *size);
+
+/* Replaces a file atomically and durably. */
+void replace_file(const char *path, const void *data, size_t size);
+
+/* Makes the directory entry of `path` durable. */
+void sync_parent_directory(const char *path);
+
+/* Returns the concatenation. The caller frees it. */
+char *join_strings(const char *prefix, const char *suffix);
+
+int64_t get_monotonic_milliseconds(void);
+
+#endif

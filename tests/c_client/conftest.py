@@ -1,0 +1,38 @@
+import os
+import shlex
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).parents[2] / "clients" / "c"
+SANITIZER_FLAGS = "-O1 -g -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all"
+
+
+def find_missing_tool():
+    compiler = shlex.split(os.environ.get("CC", "cc"))
+    for program in ("make", compiler[0]):
+        if not shutil.which(program):
+            return program
+    probe = subprocess.run([*compiler, "-E", "-"], input=b"#include <sodium.h>", capture_output=True)
+    return "sodium.h" if probe.returncode else None
+
+
+def build_programs(build_directory, *variables):
+    if missing_tool := find_missing_tool():
+        end_test = pytest.fail if "CI" in os.environ else pytest.skip
+        end_test(f"the C client needs {missing_tool}: install build-essential and libsodium-dev")
+    command = ["make", "--jobs=2", f"BUILD_DIRECTORY={build_directory}", *variables, "all", "checks"]
+    subprocess.run(command, cwd=SOURCE_DIRECTORY, check=True)
+    return build_directory
+
+
+@pytest.fixture(scope="session")
+def release_directory(tmp_path_factory):
+    return build_programs(tmp_path_factory.mktemp("release"))
+
+
+@pytest.fixture(scope="session")
+def sanitized_directory(tmp_path_factory):
+    return build_programs(tmp_path_factory.mktemp("sanitized"), f"CFLAGS={SANITIZER_FLAGS}")

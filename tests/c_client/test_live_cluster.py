@@ -1,0 +1,214 @@
+"""The C program, built with sanitizers, against a live cluster with the default network."""
+
+import json
+import shutil
+import socket
+import subprocess
+import time
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fleetgrad.agent.identity import write_identity
+from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
+from fleetgrad.bench.controllers.relay import DelayRelay
+from fleetgrad.config.learning import LearningConfig
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.envs.factory import create_task
+from fleetgrad.learning.estimator import estimate_full_gradients
+from fleetgrad.learning.factory import create_basis
+from fleetgrad.policy.network import select_actions
+from fleetgrad.server.cluster.local import LocalCluster
+
+pytestmark = pytest.mark.cluster
+
+# Each version changes another block, so a few versions need a download of several fetches.
+JOB = JobConfig(
+    learning=LearningConfig(algorithm="unfiltered"),
+    coordinator=create_small_fleet_config(
+        round_seconds=0.25, min_window_rounds=1, max_version_lag=1, rotation_versions=1
+    ),
+)
+TASK = create_task(JOB.environment)
+BASIS = create_basis(JOB.policy, TASK)
+TRAINED_VERSION_COUNT = 24
+MAX_PARTS_PER_FETCH = 8
+EXIT_NOT_APPLIED = 2
+
+
+class Device:
+    """The files of one controller, and its invocations of the program."""
+
+    def __init__(self, program, directory, identity):
+        self.identity = identity
+        self.state_directory = directory / "state"
+        self._program = program
+        self._directory = directory
+        self._rng = np.random.default_rng(list(identity.name.encode()))
+
+    def create_command(self, name, *options):
+        path = self._directory / "device.json"
+        path.unlink(missing_ok=True)
+        write_identity(path, self.identity)
+        return [self._program, name, path, self.state_directory, "--timeout-seconds", "120", *options]
+
+    def run_command(self, name, *options, expected_status=0):
+        result = subprocess.run(self.create_command(name, *options), capture_output=True, text=True)
+        assert result.returncode == expected_status, (result.stdout, result.stderr)
+        assert "Sanitizer" not in result.stderr
+        return SimpleNamespace(lines=list(map(json.loads, result.stdout.splitlines())), error=result.stderr)
+
+    def fetch_policy(self, *options):
+        path = self._directory / "parameters"
+        (line,) = self.run_command("fetch", "--parameters", path, *options).lines
+        return SimpleNamespace(**line, parameters=np.fromfile(path, "<f4"))
+
+    def write_gradient(self):
+        """Run episodes under the latest policy. Return their gradient and the options that submit it."""
+        policy, path = self.fetch_policy(), self._directory / "gradient"
+        (gradient,) = estimate_full_gradients(
+            BASIS.spec, policy.parameters, TASK, [0], self._rng, episode_count=8, discount=1.0
+        )
+        gradient.astype("<f4").tofile(path)
+        return gradient, ("--gradient", path, "--base-version", str(policy.version))
+
+    def submit_new_gradient(self):
+        gradient, options = self.write_gradient()
+        (line,) = self.run_command("submit", *options).lines
+        return SimpleNamespace(**line, gradient=gradient)
+
+
+@pytest.fixture(scope="module")
+def fleet(sanitized_directory, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("live")
+    with LocalCluster(directory / "cluster", JOB) as cluster:
+        yield SmallFleet(cluster.layout.directory, directory)
+
+
+@pytest.fixture(scope="module")
+def enrol_device(sanitized_directory, fleet, tmp_path_factory):
+    def create_device(name, replicas=None):
+        identity = fleet.enrol_identity(name, replicas)
+        return Device(sanitized_directory / "fleetgrad-client", tmp_path_factory.mktemp("device"), identity)
+
+    return create_device
+
+
+@pytest.fixture(scope="module")
+def submissions(enrol_device):
+    """Trains the policy from the C program's gradients alone."""
+    device = enrol_device("trainer")
+    return [device.submit_new_gradient() for _ in range(TRAINED_VERSION_COUNT)]
+
+
+def assert_latest_policy(fleet, policy):
+    expected = fleet.client.get_coefficients()
+    assert (policy.version, policy.policy_digest) == (expected.version, expected.coefficients.digest.hex())
+    np.testing.assert_array_equal(policy.parameters, BASIS.reconstruct(expected.coefficients))
+
+
+def list_applied_sequences(fleet, device):
+    records = fleet.client.list_outcomes(device.identity.name, 100)
+    return [record.sequence for record in reversed(records) if record.outcome == "applied"]
+
+
+def test_each_gradient_is_applied_and_its_step_ascends_it(fleet, submissions):
+    records = reversed(fleet.client.list_outcomes("trainer", 100))
+    assert [(record.sequence, record.outcome.upper(), record.version) for record in records] == [
+        (submission.sequence, "APPLIED", submission.version) for submission in submissions
+    ]
+    for submission in submissions:
+        base, result = (
+            BASIS.reconstruct(fleet.client.get_coefficients(version).coefficients)
+            for version in (submission.base_version, submission.version)
+        )
+        assert submission.gradient @ (result - base) > 0
+
+
+@pytest.mark.usefixtures("submissions")
+def test_parameters_and_action_of_a_new_device_match_python(fleet, enrol_device, tmp_path):
+    observation = np.random.default_rng(0).uniform(-1, 1, BASIS.spec.observation_size).astype("<f4")
+    observation.tofile(tmp_path / "observation")
+    device = enrol_device("Büro-€-🏠")
+    policy = device.fetch_policy("--observation", tmp_path / "observation")
+    assert policy.part_count > MAX_PARTS_PER_FETCH
+    assert_latest_policy(fleet, policy)
+    (expected_action,) = select_actions(BASIS.spec, policy.parameters, observation[None])
+    np.testing.assert_allclose(policy.action, expected_action, atol=1e-4)
+    repeated_policy = device.fetch_policy()
+    assert repeated_policy.part_count == 1
+    assert_latest_policy(fleet, repeated_policy)
+
+
+@pytest.mark.usefixtures("submissions")
+def test_fetch_and_submission_succeed_through_loss(fleet, enrol_device):
+    with DelayRelay(fleet.replicas[0].udp_port, delay_seconds=0.02, loss_probability=0.15, seed=0) as relay:
+        device = enrol_device("lossy", (replace(fleet.replicas[0], udp_port=relay.port),))
+        assert_latest_policy(fleet, device.fetch_policy())
+        submission = device.submit_new_gradient()
+    assert relay.dropped_count > 0
+    assert list_applied_sequences(fleet, device) == [submission.sequence]
+
+
+def test_silent_replica_is_skipped_at_either_index(fleet, enrol_device):
+    device = enrol_device("failover")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as silent_socket:
+        silent_socket.bind(("127.0.0.1", 0))
+        silent_replica = replace(fleet.replicas[0], udp_port=silent_socket.getsockname()[1])
+        for replicas in ((silent_replica, fleet.replicas[1]), (fleet.replicas[2], silent_replica)):
+            device.identity = replace(device.identity, replicas=replicas)
+            assert_latest_policy(fleet, device.fetch_policy())
+        assert silent_socket.recv(2048, socket.MSG_DONTWAIT)
+
+
+def test_lost_or_damaged_state_is_recovered_without_reusing_a_sequence(fleet, enrol_device):
+    device = enrol_device("reset")
+    device.submit_new_gradient()
+    shutil.rmtree(device.state_directory)
+    device.submit_new_gradient()
+    for name in ("session", "policy"):
+        path = device.state_directory / name
+        path.write_bytes(path.read_bytes()[:-1])
+    device.submit_new_gradient()
+    assert list_applied_sequences(fleet, device) == [1, 18, 35]
+
+
+def test_repeating_a_killed_or_completed_submission_applies_it_once(fleet, enrol_device):
+    device = enrol_device("killed")
+    _, options = device.write_gradient()
+    # The delay keeps the outcome from the program for 2 s after the commit.
+    with DelayRelay(fleet.replicas[0].udp_port, delay_seconds=2, loss_probability=0, seed=0) as relay:
+        device.identity = replace(
+            device.identity, replicas=(replace(fleet.replicas[0], udp_port=relay.port),)
+        )
+        with subprocess.Popen(device.create_command("submit", *options)) as process:
+            while process.poll() is None and not list_applied_sequences(fleet, device):
+                time.sleep(0.05)
+            process.kill()
+    device.identity = replace(device.identity, replicas=fleet.replicas)
+    first_lines, second_lines = (device.run_command("submit", *options).lines for _ in range(2))
+    assert first_lines == second_lines
+    assert list_applied_sequences(fleet, device) == [first_lines[0]["sequence"]]
+
+
+@pytest.mark.usefixtures("submissions")
+def test_stale_gradient_is_reported(enrol_device):
+    device = enrol_device("stale")
+    _, options = device.write_gradient()
+    (line,) = device.run_command("submit", *options[:-1], "1", expected_status=EXIT_NOT_APPLIED).lines
+    assert line["outcome"] == "STALE"
+
+
+def test_incompatible_spec_is_reported(enrol_device):
+    device = enrol_device("incompatible")
+    device.identity = replace(device.identity, spec=replace(BASIS.spec, seed=1))
+    assert "INCOMPATIBLE" in device.run_command("fetch", expected_status=1).error
+
+
+def test_revocation_is_reported(fleet, enrol_device):
+    device = enrol_device("revoked")
+    device.fetch_policy()
+    fleet.client.revoke_devices(["revoked"])
+    assert "REVOKED" in device.run_command("fetch", expected_status=1).error
