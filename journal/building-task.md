@@ -54,3 +54,12 @@ what the fleet observes. Shifting its comfort band would have made it look worse
 - **The initial envelope is too cool** for a building held at the top of the band: the thermostat defers 4 of its 16.6
   kWh to the terminal charge, at the cheapest rate. That favours the thermostat. It was left, because other measurements
   already used the task; the continuous run in OCHRE has no such boundary.
+
+## Transfer to OCHRE
+
+One policy (`scenarios/murrow.toml`, commit 5f3166d) was run once on OCHRE's three houses; `docs/buildings.md` has the
+table. Its gain over the thermostat fell from 1.48 per day on this task to +0.07, +0.12 and -0.21, and the fixed schedule
+beat it in all three. The loss is discomfort: the cost saving, 25%, is the same as here. Nothing was tuned on these
+houses. Possible causes, none isolated: Denver is cooler than the synthetic days and has events on 16% of days against
+39%; the script gives the policy typical values for heat loss and capacitance, not the house's; and OCHRE's comfort is
+sampled every 10 minutes, not hourly. An untrained network, run first to check the script, lost 0.5 to 1.0 per day.
