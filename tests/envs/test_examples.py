@@ -14,6 +14,7 @@ EXAMPLES = Path(__file__).parents[2] / "examples"
 def simulate_example(directory, *overrides):
     overrides = [
         "hours=0.08",
+        "learning.episodes_per_gradient=8",
         "fleet.link_options.max_delay_seconds=5",
         "evaluation.episode_count=100",
         "evaluation.interval_rounds=100",
