@@ -1,25 +1,31 @@
 """The C program, built with sanitizers, against a live cluster with the default network."""
 
+import itertools
 import json
 import shutil
 import socket
 import subprocess
 import time
+from contextlib import suppress
 from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+import safetensors.numpy
+from msgspec import structs
 
 from fleetgrad.agent.identity import write_identity
 from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
 from fleetgrad.bench.controllers.relay import DelayRelay
-from fleetgrad.config.learning import LearningConfig
+from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.estimator import estimate_full_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.network import select_actions
+from fleetgrad.policy.weights import convert_to_tensors
 from fleetgrad.server.cluster.local import LocalCluster
 
 pytestmark = pytest.mark.cluster
@@ -152,6 +158,28 @@ def test_fetch_and_submission_succeed_through_loss(fleet, enrol_device):
     assert list_applied_sequences(fleet, device) == [submission.sequence]
 
 
+@pytest.mark.usefixtures("submissions")
+def test_fetch_succeeds_when_every_request_has_another_source_address(fleet, enrol_device):
+    device = enrol_device("roaming")
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as listener:
+        listener.bind(("127.0.0.1", 0))
+        listener.settimeout(0.1)
+        device.identity = replace(
+            device.identity, replicas=(replace(fleet.replicas[0], udp_port=listener.getsockname()[1]),)
+        )
+        source_hosts = itertools.cycle(f"127.0.0.{index}" for index in range(2, 250))
+        with subprocess.Popen(device.create_command("fetch"), stdout=subprocess.PIPE) as process:
+            while process.poll() is None:
+                with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as upstream, suppress(TimeoutError):
+                    request, client_address = listener.recvfrom(2048)
+                    upstream.bind((next(source_hosts), 0))
+                    upstream.settimeout(5)
+                    upstream.sendto(request, (fleet.replicas[0].host, fleet.replicas[0].udp_port))
+                    listener.sendto(upstream.recv(2048), client_address)
+            line = json.loads(process.stdout.read())
+    assert line["policy_digest"] == fleet.client.get_coefficients().coefficients.digest.hex()
+
+
 def test_silent_replica_is_skipped_at_either_index(fleet, enrol_device):
     device = enrol_device("failover")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as silent_socket:
@@ -212,3 +240,32 @@ def test_revocation_is_reported(fleet, enrol_device):
     device.fetch_policy()
     fleet.client.revoke_devices(["revoked"])
     assert "REVOKED" in device.run_command("fetch", expected_status=1).error
+
+
+def test_discrete_policy_with_imported_weights_matches_python(sanitized_directory, tmp_path):
+    """The vectors have neither of these in a fingerprint."""
+    environment = EnvironmentConfig(name="CartPole-v1")
+    policy_config = PolicyConfig(hidden_sizes=(5,), block_count=2, seed=2**63 - 1)
+    spec = create_basis(policy_config, create_task(environment)).spec
+    rng = np.random.default_rng(0)
+    vectors = {
+        "initial": rng.normal(size=spec.parameter_count).astype("<f4"),
+        "wrong": rng.normal(size=spec.parameter_count).astype("<f4"),
+        "observation": rng.normal(size=spec.observation_size).astype("<f4"),
+    }
+    for name, vector in vectors.items():
+        vector.tofile(tmp_path / name)
+    weights_path = tmp_path / "initial.safetensors"
+    safetensors.numpy.save_file(convert_to_tensors(spec, vectors["initial"]), weights_path)
+    policy_config = structs.replace(policy_config, initial_weights=str(weights_path))
+    job = structs.replace(JOB, environment=environment, policy=policy_config)
+    with LocalCluster(tmp_path / "cluster", job) as cluster:
+        identity = SmallFleet(cluster.layout.directory, tmp_path).enrol_identity("imported")
+        device = Device(sanitized_directory / "fleetgrad-client", tmp_path, identity)
+        policy = device.fetch_policy(
+            "--initial-parameters", tmp_path / "initial", "--observation", tmp_path / "observation"
+        )
+        result = device.run_command("fetch", "--initial-parameters", tmp_path / "wrong", expected_status=1)
+    np.testing.assert_array_equal(policy.parameters, vectors["initial"])
+    assert policy.action == select_actions(spec, vectors["initial"], vectors["observation"][None]).tolist()
+    assert "does not match initial_weights_digest" in result.error
