@@ -46,8 +46,8 @@ class FedPgBrConfig(Section, frozen=True):
     mean_step_count: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
     """The mean of the geometric number of inner steps: 1 + B / b in the reference code.
 
-    At 1 there is no corrective step. Larger values were slower on the building task at every learning rate
-    tried (journal/fedpg-br-baseline.md); raise it to reproduce the paper.
+    At 1 there is no corrective step. Larger values, at their best learning rates, were slower on the
+    building task (journal/fedpg-br-baseline.md); raise it to reproduce the paper.
     """
     server_episode_count: Annotated[int, Meta(ge=2, le=100_000)] = 128
     """The paper's b: episodes on the server's simulator per inner step."""
