@@ -52,6 +52,9 @@ class WorkerPool:
     """Worker i holds `factory(*argument_lists[i])`."""
 
     def __init__(self, factory: Callable[..., object], argument_lists: Sequence[tuple[Any, ...]]) -> None:
+        # By default glibc returns each batch's activations to the kernel, and faults them in again.
+        os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(2**25))
+        os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(2**28))
         context = multiprocessing.get_context("spawn")
         self.worker_count = len(argument_lists)
         self._connections, self._processes = [], []
