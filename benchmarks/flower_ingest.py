@@ -3,8 +3,8 @@
 This is its deprecated gRPC server with FedAvg: no authentication, filter, replication or persistence. Like
 fleetgrad's cluster it gets the first 8 cores, and its clients the rest. Each result has 479 bytes of payload.
 
-    python -m venv /tmp/flower && /tmp/flower/bin/pip install flwr==1.42.0
-    /tmp/flower/bin/python benchmarks/flower_ingest.py
+    python -m venv ../flower-venv && ../flower-venv/bin/pip install flwr==1.42.0
+    ../flower-venv/bin/python benchmarks/flower_ingest.py
 """
 
 import argparse
