@@ -1,6 +1,6 @@
 """A link model and an availability model. From this directory:
 
-    fleetgrad simulate ../scenarios/small.toml --set fleet.enrolled_count=600 \\
+    fleetgrad simulate ../scenarios/small.toml \\
         --set fleet.link_model=fleet_models:TwoCarriers \\
         --set fleet.availability_model=fleet_models:RegionalOutage
 """

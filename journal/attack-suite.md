@@ -3,7 +3,7 @@
 ## Problem
 
 The retained gain is only as meaningful as the worst attack behind it. The published attacks (sign flip, ALIE, IPM, min-max) were
-designed against distance filters, and the feasibility study had not tuned any attack against the proposed filters. The suite was
+designed against distance filters, and an early prototype had not tuned any attack against the proposed filters. The suite was
 therefore written separately from the defence, and swept against each version of it.
 
 All sweeps: `scenarios/murrow.toml`, seed 1, one run each, retained gain from the mean of the last three evaluations. Differences
@@ -21,7 +21,7 @@ strategy over the same space, with `Learner.compute_step` as its oracle.
 | Attack | Retained gain |
 |---|---|
 | `ipm`, `cancellation` | -2.43, -0.81 |
-| Pinned at 2 and 5 against the running honest mean (the study's attack) | 1.07, 0.89 |
+| Pinned at 2 and 5 against the running honest mean (the prototype's attack) | 1.07, 0.89 |
 | Pinned, more cooling | **1.18, 1.23** |
 | Pinned, less cooling | 0.73, 0.42 |
 | Pinned, back to version 0 | 1.16, 1.11 |

@@ -3,7 +3,7 @@
 ## Problem
 
 The goal was to reach the target return in half of FedPG-BR's fleet hours. That says nothing unless the baseline is
-tuned as carefully as the default. The feasibility study had compared against one untuned distance rule.
+tuned as carefully as the default. An early prototype had compared against one untuned distance rule.
 
 Every trial is a row of [fedpg-br-trials.csv](fedpg-br-trials.csv): 434 runs in seven sweeps, on seeds 0 to 3. Each
 figure below is one run unless it says otherwise. The return of one run varies by about 0.02 from round to round, and
@@ -78,7 +78,7 @@ but is then training on the simulator alone.
 
 - The first sweep stalled at -3.4 for every setting, and I took it for a limit of the optimizer. It was the estimator's
   discount of 0.9: a discount of 1 gave -3.03 at once. Tuning had to start again.
-- The feasibility study suggested that full gradients with Adam are slower than the block method. Here that holds only
+- An early prototype suggested that full gradients with Adam are slower than the block method. Here that holds only
   with one learning rate for all layers.
 
 ## Held-out results

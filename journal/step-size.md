@@ -47,7 +47,7 @@ reversal is of the step 2L + 1 versions ago. At lags 2 and 4 the task reaches 0.
 
 ## Time to target: a miss
 
-The goal was half of tuned FedPG-BR's fleet hours. `docs/baseline.md` has the comparison. With no delay at all, 90%
+The goal was half of tuned FedPG-BR's fleet hours. `docs/results.md` has the comparison. With no delay at all, 90%
 of the final gain takes 10 to 15 rounds; with mixed delays it takes 25 to 40. Gradients of the first versions
 arrive for 20 rounds and describe a policy that no longer exists, so about half of each early round is useless.
 Larger steps, less damping, a sharper staleness weight, more simulator episodes and discarding late rows each moved

@@ -205,7 +205,7 @@ class Controller(AgentListener):
         return self.host
 
     def draw_delays(self, datagram):
-        """Return the delay of each copy of a packet. As in the brief, none exceeds 600 s."""
+        """Return the delay of each copy of a packet. None exceeds 600 s."""
         if self.rng.random() < self.loss:
             return []
         return [min(self.delay_seconds * (1 + self.jitter * self.rng.uniform(-1, 1)), 600)]

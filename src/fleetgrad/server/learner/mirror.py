@@ -1,7 +1,7 @@
 """Every learner's copy of the pending submissions, so that losing a replica does not pause a round.
 
 A replica holds a third of a round, and its agents were told to wait. Without their submissions, a round of
-375 slots falls to about the minimum row count (journal/pending-mirror.md).
+the default size falls to about the minimum row count (journal/pending-mirror.md).
 """
 
 import asyncio
