@@ -17,8 +17,7 @@ from fleetgrad.agent.identity import ReplicaAddress, convert_to_document, read_i
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.bench.controllers import footprint
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.policy.weights import compute_parameter_digest
+from fleetgrad.policy.basis import BlockBasis, compute_parameter_digest
 from tests.agent.vectors import IDENTITY
 
 DISTRIBUTION_DIRECTORY = Path(__file__).parents[2] / "clients" / "python"

@@ -9,7 +9,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.policy.weights import compute_parameter_digest
+from fleetgrad.policy.basis import compute_parameter_digest
 from fleetgrad.reports.export import export_policy
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster.local import LocalCluster

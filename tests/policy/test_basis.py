@@ -1,6 +1,9 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from fleetgrad.errors import InputError
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.generator import generate_words
@@ -70,3 +73,10 @@ def test_version_zero_outputs_zero(hidden_sizes, block_count):
 def test_initial_parameters_of_the_wrong_size_are_refused():
     with pytest.raises(ValueError, match=r"shape \(3,\), expected \(12,\)"):
         BlockBasis(create_basis((), 1).spec, np.zeros(3))
+
+
+@pytest.mark.parametrize("parameters", [None, np.ones(12)])
+def test_initial_parameters_must_match_the_digest_of_the_spec(parameters):
+    spec = replace(create_basis((), 1).spec, initial_weights_digest="00" * 16)
+    with pytest.raises(InputError, match="initial_weights_digest=0000"):
+        BlockBasis(spec, parameters)

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import hashlib
 import logging
 import threading
 import time
@@ -23,7 +22,6 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import encode_gradient
-from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import RefusalReason
 
 TransportName = Literal["udp", "http"]
@@ -64,7 +62,8 @@ class AgentRuntime:
     ) -> None:
         if transport not in _TRANSPORTS:
             raise InputError(f"transport={transport!r} is not one of {list(_TRANSPORTS)}")
-        _validate_basis(basis, identity.spec)
+        if basis.spec != identity.spec:
+            raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={identity.spec}")
         self._basis = basis
         self._source = source
         self._rng = np.random.default_rng()
@@ -158,17 +157,6 @@ def encode_blocks(
         index: encode_gradient(basis.spec, basis.project(full_gradient, index), rng)
         for index in block_indexes
     }
-
-
-def _validate_basis(basis: BlockBasis, spec: PolicySpec) -> None:
-    if basis.spec != spec:
-        raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={spec}")
-    digest = hashlib.blake2b(basis.initial_parameters.astype("<f4").tobytes(), digest_size=16).hexdigest()
-    if spec.initial_weights_digest not in ("", digest):
-        raise InputError(
-            f"the initial parameters have digest {digest}, but initial_weights_digest="
-            f"{spec.initial_weights_digest}; pass the cluster's imported parameters to BlockBasis"
-        )
 
 
 def _lock_directory(directory: Path, resources: contextlib.ExitStack) -> None:

@@ -8,9 +8,9 @@ from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.interface import Learner
 from fleetgrad.learning.learner import NaturalGradientLearner
-from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.basis import BlockBasis, compute_parameter_digest
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.policy.weights import compute_parameter_digest, read_parameters
+from fleetgrad.policy.weights import read_parameters
 
 _DEFAULT_ACTION_STD = 0.3
 

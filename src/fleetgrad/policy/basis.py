@@ -24,12 +24,14 @@ Partners have equal activations and opposite output weights, so version 0 output
 weights are large. Large output weights keep the hidden layers' changes small, and so the steps nearly linear.
 """
 
+import hashlib
 import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.generator import generate_words
 from fleetgrad.policy.network import split_layers
@@ -42,6 +44,11 @@ def compute_walsh_signs(block_indexes: Sequence[int], row_count: int) -> FloatAr
     """Return (-1)^popcount(block_index & row), with shape (row_count, len(block_indexes))."""
     parities = np.bitwise_count(np.arange(row_count)[:, None] & np.asarray(block_indexes, np.int64)) & 1
     return np.where(parities, -1.0, 1.0)
+
+
+def compute_parameter_digest(parameters: FloatArray) -> str:
+    """Return the value of `PolicySpec.initial_weights_digest` for `parameters`."""
+    return hashlib.blake2b(parameters.astype("<f4").tobytes(), digest_size=16).hexdigest()
 
 
 def _generate_initial_parameters(spec: PolicySpec, draws: FloatArray) -> FloatArray:
@@ -76,6 +83,12 @@ class BlockBasis:
             raise ValueError(
                 f"initial_parameters has shape {self.initial_parameters.shape}, "
                 f"expected ({spec.parameter_count},)"
+            )
+        digest = compute_parameter_digest(self.initial_parameters)
+        if spec.initial_weights_digest not in ("", digest):
+            raise InputError(
+                f"the initial parameters have digest {digest}, but initial_weights_digest="
+                f"{spec.initial_weights_digest}; pass the cluster's imported parameters to BlockBasis"
             )
         self._scaled_signs = scaled_signs.astype(np.float32)
         self._directions: dict[int, FloatArray] = {}

@@ -1,6 +1,5 @@
 """Policy parameters as safetensors files, with the tensor names and shapes of `torch.nn.Linear` layers."""
 
-import hashlib
 from pathlib import Path
 
 import numpy as np
@@ -39,11 +38,6 @@ def read_parameters(spec: PolicySpec, path: Path) -> FloatArray:
             raise InputError(f"{path}: {name} has a value that is not a finite float32")
         view[...] = tensors[name]
     return parameters
-
-
-def compute_parameter_digest(parameters: FloatArray) -> str:
-    """Return the value of `PolicySpec.initial_weights_digest` for `parameters`."""
-    return hashlib.blake2b(parameters.astype("<f4").tobytes(), digest_size=16).hexdigest()
 
 
 def _get_tensor_views(spec: PolicySpec, parameters: FloatArray) -> dict[str, FloatArray]:
