@@ -49,3 +49,8 @@ def test_step_and_commit_latency_do_not_accumulate(state):
 
 def test_outage_is_followed_by_a_whole_round(state):
     assert RoundClock(state, 0.0, UNIX_TIME).choose_next_close_time(state, 1000.0) == 1030
+
+
+def test_shorter_configured_round_also_applies_after_a_restart(state):
+    state = replace(state, config=replace(state.config, round_seconds=2))
+    assert RoundClock(state, 0.0, UNIX_TIME).close_time == 2

@@ -35,4 +35,5 @@ def get_round_wall_seconds(state: State) -> float:
 def _estimate_remaining_seconds(state: State, unix_time: float) -> float:
     """Use the entry's timestamp. It is clamped, so a wrong clock moves one close by at most one round."""
     duration_seconds = state.next_close_seconds / state.config.time_scale
-    return min(max(state.round_unix_time + duration_seconds - unix_time, 0.0), duration_seconds)
+    remaining_seconds = max(state.round_unix_time + duration_seconds - unix_time, 0.0)
+    return min(remaining_seconds, duration_seconds, get_round_wall_seconds(state))
