@@ -160,3 +160,10 @@ def test_write_that_lost_its_index_is_reused_only_while_it_is_valid(coordinator)
     coordinator.commit(Enrolment([Device("new", os.urandom(32))]))
     with pytest.raises(InputError, match="changed concurrently"):
         writes.plan_write(coordinator.archive, enrolment, lost_enrolment)
+
+
+@pytest.mark.parametrize("name", ["min_active_agents", "target_round_size", "min_accepted_count"])
+@pytest.mark.parametrize("value", [10**12, 10**30])
+def test_count_setting_beyond_any_fleet_is_refused(coordinator, name, value):
+    with pytest.raises(InputError, match=name):
+        execute_write(coordinator, api.ConfigureTraining(create_write_id(coordinator), {name: str(value)}))

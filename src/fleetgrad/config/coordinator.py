@@ -8,6 +8,8 @@ from fleetgrad.config.files import Section
 
 # A slot gap of up to twice the window must fit the protocol's one byte.
 WindowRounds = Annotated[int, Meta(ge=1, le=120)]
+# The adversary bound allocates arrays in proportion to the population, in every round.
+AgentCount = Annotated[int, Meta(ge=1, le=10_000_000)]
 
 
 class CoordinatorConfig(Section, frozen=True):
@@ -17,16 +19,16 @@ class CoordinatorConfig(Section, frozen=True):
     max_version_lag: Annotated[int, Meta(ge=0, le=10_000)] = 60
     rotation_versions: Annotated[int, Meta(ge=1, le=65_535)] = 120
     """Versions for which one block stays active."""
-    target_round_size: Annotated[int, Meta(ge=1)] = 125
+    target_round_size: AgentCount = 125
     min_window_rounds: WindowRounds = 8
     max_window_rounds: WindowRounds = 48
     max_adversary_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.2
     bound_failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.01
     """The chance that more adversaries than the bound draw a slot in one round."""
-    min_active_agents: Annotated[int, Meta(ge=1)] = 3000
+    min_active_agents: AgentCount = 3000
     """The smallest population that the adversary bound assumes, so that attackers who connect first, or stay
     connected through an outage of honest agents, are never taken for the fleet."""
-    min_accepted_count: Annotated[int, Meta(ge=1)] = 32
+    min_accepted_count: AgentCount = 32
 
     def __post_init__(self) -> None:
         if self.rotation_versions < self.max_version_lag:
