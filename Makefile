@@ -8,7 +8,7 @@ demo: $(INSTALLED)
 	$(BIN)/fleetgrad demo
 
 test: $(INSTALLED)
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
 
 fault-test: $(INSTALLED)
 	$(BIN)/pytest -m fault tests/faults tests/cluster
