@@ -99,6 +99,16 @@ def test_invalid_row_is_named_and_nothing_is_enrolled(run, admin, tmp_path, row,
     assert admin.find_devices(["invalid-a"]) == {}
 
 
+def test_enrolment_keeps_the_labels_for_which_the_file_has_no_column(run, admin, tmp_path):
+    admin.enrol_devices(
+        [Device("labelled", os.urandom(32), {"site": "Bonn", "firmware": "2.1", "zone": "4"})]
+    )
+    run("agents", "enrol", write_csv(tmp_path, "name,firmware,zone\nlabelled,2.2,\n"))
+    rotated = write_csv(tmp_path, f"name,public_key\nlabelled,{os.urandom(32).hex()}\n")
+    run("agents", "enrol", rotated, "--replace-keys")
+    assert admin.get_device("labelled").labels == {"site": "Bonn", "firmware": "2.2"}
+
+
 def test_private_key_column_is_refused_without_quoting_it(run, tmp_path):
     with pytest.raises(InputError, match="column 'private_key' would be stored as a label") as error:
         run("agents", "enrol", write_csv(tmp_path, f"name,Private Key\na,{KEYS[0].hex()}\n"))

@@ -123,7 +123,7 @@ def enrol_from_file(
 ) -> EnrolmentReport:
     """Check the whole file, then write any provisioning files, and only then commit."""
     table = read_table(path, ["name"])
-    rows = _read_rows(table)
+    rows, label_columns = _read_rows(table), _get_label_columns(table)
     records = client.find_devices(rows)
     changes, keyless_devices, updated_count = [], [], 0
     for name, (row_index, device) in rows.items():
@@ -134,8 +134,9 @@ def enrol_from_file(
             if public_key != enrolled_key and not replaces_keys:
                 problem = f"{name!r} is enrolled with another key; pass --replace-keys to rotate it"
                 raise table.create_error(row_index, "public_key", problem)
-            if public_key != enrolled_key or device.labels != record.labels:
-                changes.append(Device(name, public_key, device.labels))
+            labels = {k: v for k, v in record.labels.items() if k not in label_columns} | device.labels
+            if public_key != enrolled_key or labels != record.labels:
+                changes.append(Device(name, public_key, labels))
                 updated_count += 1
         elif device.public_key:
             changes.append(device)
@@ -157,5 +158,5 @@ def enrol_from_file(
         unchanged_count=len(rows) - len(changes),
         revoked_count=sum(record.is_revoked for record in records.values()),
         provisioned_count=len(keyless_devices),
-        label_keys=list(_get_label_columns(table)),
+        label_keys=list(label_columns),
     )
