@@ -1,0 +1,79 @@
+# Checking the promises under faults
+
+## Problem
+
+The promises are about what clients see, and the bugs that break them need a rare order of events. Unit tests
+written beside the coordinator share its assumptions. The checker was therefore specified from the promises,
+and decodes entries but replays them with its own code.
+
+## The checker
+
+| Option | Outcome |
+|---|---|
+| A general linearizability search (Knossos, Porcupine) | Not built. The search is exponential in concurrent operations, and 3,000 agents with 20-minute round trips overlap by the thousand. Version numbers already give the order, so no search is needed |
+| One pass, then a sorted running maximum of observed versions | Chosen. 3,000,000 events take 18 s and 1 GB on one core of a busy machine |
+| Time events with the agent's `now` | Rejected: it is scaled, and differs between processes. The recorder reads the wall clock, before a send and after a receive |
+| One skew allowance for all comparisons | Rejected: 0.1 s hides a stale read, whose window is a few milliseconds. Files of one host are compared exactly |
+
+Two rules needed care. A part of a download whose target the agent named may be older than the head, so it
+counts as an observation but not as a read. `malformed` follows from the payload alone, and a later query,
+which has no payload, cannot repeat it, so it only has to be never applied.
+
+## The model
+
+The real agent, gateway, `close_round` and archive run on an in-memory log with compare-and-swap.
+
+- Each seed switches off about half of the fault rates. With all of them on, few rounds commit and the checks
+  cover little.
+- The gateway reads through a view whose `state` lags while its lookups do not, as a read-only SQLite
+  connection does.
+- A schedule of 5 faulty rounds costs 60 ms, and one of 30 rounds 180 ms. The profile is flat: encryption,
+  codecs, the agent's planner and SQLite each take about a tenth. So the default suite has many short
+  schedules, and `make fault-test` the long ones.
+- The first 300 schedules of 10 rounds found nothing. 3,600 schedules of 30 rounds found the revocation bug
+  below 7 times, so short schedules alone would probably have missed it.
+
+## Real processes
+
+| Need | Tried or considered | Chosen |
+|---|---|---|
+| Partitions | TCP proxies: etcd's peer URLs are cluster-wide, so a proxy cannot tell senders apart. iptables: not installed everywhere | A network namespace per replica, and `ip rule ... blackhole` in the namespace that routes between them |
+| Addresses | Point-to-point addresses with one router address worked on one machine. On another, where new namespaces inherit `arp_ignore=1`, ARP went unanswered | A /30 per replica |
+| One-way partitions | Dropping one direction's packets breaks TCP both ways | That, and also dropping only the connections that one side opens |
+| A fault at an exact stage | Random timing: an append takes about 10 ms of a 2 s round | A `sitecustomize` hook, with which the process sends itself SIGSTOP at the stage |
+| An old disk | `cp` alone is detected by the marker's ctime, and never tests the peers' records | Also a snapshot, for which the marker is made valid again |
+| Ending the fleet | SIGINT, which a background shell makes its children ignore: the first long runs never ended | SIGKILL. The workers notice and close their histories |
+
+To see that the real-process suite can fail, the supervisor was patched to trust every non-empty directory.
+`disk/bare_majority_snapshot` failed on its first run: the lagging replica served a policy while the only
+holder of the newest version was down.
+
+## What the tests found
+
+Each defect was fixed in the product. No test's limits, workload or seed changed to make it pass.
+
+| Defect | Found by | Evidence |
+|---|---|---|
+| A revoked device was served, and got `pending` after `revoked`, if its session was evicted while its request waited | Model | 7 of 3,600 long schedules |
+| A replica that died late in a round took its third of the pending submissions along, so the round paused and the next version was a whole round late | `bench failover` | 3 of 20 trials, worst 7.7 s with 7.5 s rounds: 187 rows where 189 were required. With the learners' mirror of pending submissions, the worst of 20 was 1.56 s |
+| A member resumed with a damaged etcd database, applied the intact log to other keys, and was believed | `disk/corrupt_etcd_database` | One version number with two digests (4,070 violations); version 1 served for a minute after version 2 (2,089) |
+| A leader with a truncated etcd database could send no snapshot, so no replica could rejoin | The same, then `disk/empty` | 3 of 8 campaigns stalled, and 8 of 12 that used only these faults. With the database verified against the peers, 0 of the same 12 |
+| Changed keys in one archive's `decisions` table made its learner apply gradients twice. The two healthy replicas rejected the entry, discarded their archives and copied the damaged one | `disk/corrupt_archive_rows` | 66 violations after 5 faults. With the tables verified at start, none in 48 faults on archives and empty disks |
+| Local clusters took their ports from the ephemeral range on machines where that starts at 16,384 | `bench failover` | A restarted replica could not bind for 120 s |
+
+Wrong guesses:
+
+- The stalled rejoin was first blamed on CPU overload and on restarts of the leader. About 200 rejoins under
+  those conditions never stalled. The three failed runs had one thing in common, a corrupted etcd database on
+  *another* replica, 8 to 80 s earlier, after which the cluster had looked healthy. Damage can be latent, so a
+  campaign must run many faults against one cluster, not one fault against each.
+- The campaign stopped at a stall without checking the history, so the fork first looked like a liveness bug.
+  It now checks the history in either case.
+- About 50 random corruptions of the archive file found nothing: they hit entries or page headers, which are
+  verified. A fault that was aimed at the one unverified table failed on its first run.
+
+## Failover in real time
+
+The benchmark runs at four times real time, which makes the agents' timeouts four times shorter too. A run at
+`--time-scale 1` was ended after about 12 trials to free its machine. In the learners' logs no round had paused, and
+the slowest commit came 1.44 s after its close, so the acceleration does not seem to flatter the result.
