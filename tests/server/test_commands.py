@@ -109,6 +109,15 @@ def test_enrolment_keeps_the_labels_for_which_the_file_has_no_column(run, admin,
     assert admin.get_device("labelled").labels == {"site": "Bonn", "firmware": "2.2"}
 
 
+@pytest.mark.parametrize("name", ["Total", "TOTAL:", "Grand Total", "Bonn subtotal", "Total (2)", "Sum"])
+def test_total_row_is_not_provisioned_as_a_device(run, admin, tmp_path, name):
+    path = write_csv(tmp_path, f"name,floors\ntotal-1,3\nTotal Fitness,4\n{name},7\n")
+    with pytest.raises(InputError, match=r"line 4, .*total row"):
+        run("agents", "enrol", path, "--output-directory", tmp_path / "keys")
+    assert not (tmp_path / "keys").exists()
+    assert admin.find_devices(["total-1", name]) == {}
+
+
 def test_private_key_column_is_refused_without_quoting_it(run, tmp_path):
     with pytest.raises(InputError, match="column 'private_key' would be stored as a label") as error:
         run("agents", "enrol", write_csv(tmp_path, f"name,Private Key\na,{KEYS[0].hex()}\n"))

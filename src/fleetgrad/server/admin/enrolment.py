@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import re
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -19,6 +20,7 @@ from fleetgrad.server.admin.devices import is_usable_public_key, validate_name_a
 from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
+_TOTAL_ROW_PATTERN = re.compile(r"(.* )?(sub-?)?totals?([ :][\d :(),.]*)?|sum:?", re.IGNORECASE)
 _WRITER_THREAD_COUNT = 8
 _MAX_UNSORTED_DEVICE_COUNT = 100_000
 """Above this, devices are enrolled in agent ID order, so that each entry rewrites few pages of the archive's
@@ -140,6 +142,9 @@ def enrol_from_file(
                 updated_count += 1
         elif device.public_key:
             changes.append(device)
+        elif _TOTAL_ROW_PATTERN.fullmatch(name):
+            problem = "this looks like a total row; delete it, or give its public_key if it is a device"
+            raise table.create_error(row_index, "name", problem)
         elif output_directory is None:
             problem = "a new device needs a public_key, or pass --output-directory to generate its key"
             raise table.create_error(row_index, "name", problem)
