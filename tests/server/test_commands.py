@@ -118,6 +118,13 @@ def test_total_row_is_not_provisioned_as_a_device(run, admin, tmp_path, name):
     assert admin.find_devices(["total-1", name]) == {}
 
 
+@pytest.mark.parametrize("header", ["PublicKey", "pubkey", "Public key (hex)"])
+def test_misnamed_key_column_is_not_stored_as_a_label(run, tmp_path, header):
+    path = write_csv(tmp_path, f"name,{header}\nmisnamed,{os.urandom(32).hex()}\n")
+    with pytest.raises(InputError, match="rename it to public_key"):
+        run("agents", "enrol", path, "--output-directory", tmp_path / "keys")
+
+
 def test_private_key_column_is_refused_without_quoting_it(run, tmp_path):
     with pytest.raises(InputError, match="column 'private_key' would be stored as a label") as error:
         run("agents", "enrol", write_csv(tmp_path, f"name,Private Key\na,{KEYS[0].hex()}\n"))

@@ -20,6 +20,7 @@ from fleetgrad.server.admin.devices import is_usable_public_key, validate_name_a
 from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
+_PUBLIC_KEY_COLUMN_PATTERN = re.compile("pub(lic)?_?key")
 _TOTAL_ROW_PATTERN = re.compile(r"(.* )?(sub-?)?totals?([ :][\d :(),.]*)?|sum:?", re.IGNORECASE)
 _WRITER_THREAD_COUNT = 8
 _MAX_UNSORTED_DEVICE_COUNT = 100_000
@@ -94,6 +95,8 @@ def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
     for column in label_columns:
         if any(word in column for word in _SECRET_COLUMN_WORDS):
             raise InputError(f"{table.path}: column {column!r} would be stored as a label; remove it")
+        if "public_key" not in table.columns and _PUBLIC_KEY_COLUMN_PATTERN.search(column):
+            raise InputError(f"{table.path}: column {column!r} would be a label; rename it to public_key")
     names = table.columns["name"]
     rows: dict[str, tuple[int, Device]] = {}
     names_by_key: dict[bytes, str] = {}
