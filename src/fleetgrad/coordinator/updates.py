@@ -1,12 +1,15 @@
 """Cutting policy updates into parts."""
 
+from collections import OrderedDict
 from functools import lru_cache
 
 from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
 
 _CACHED_UPDATE_COUNT = 256
+_CACHED_BLOCK_COUNT = 16_384
 
 
 class UpdateSource:
@@ -15,12 +18,25 @@ class UpdateSource:
     def __init__(self, committed: CommittedState) -> None:
         self._committed = committed
         self._get_parts = lru_cache(_CACHED_UPDATE_COUNT)(self._create_parts)
+        self._encoded_blocks: OrderedDict[tuple[int, bytes | None, bytes | None], bytes] = OrderedDict()
+
+    def _encode_block_delta(self, block_index: int, base: Coefficients, target: Coefficients) -> bytes:
+        """Devices can ask for any pair of versions, but most pairs share the deltas of all but two blocks."""
+        key = (block_index, base.get_block_digest(block_index), target.get_block_digest(block_index))
+        data = self._encoded_blocks.pop(key, None)
+        if data is None:
+            data = encode_update({block_index: target.get_block(block_index) - base.get_block(block_index)})
+        self._encoded_blocks[key] = data
+        if len(self._encoded_blocks) > _CACHED_BLOCK_COUNT:
+            self._encoded_blocks.popitem(last=False)
+        return data
 
     def _create_parts(self, base_version: int, target_version: int) -> list[UpdatePart]:
         if base_version > target_version or not self._committed.has_version(base_version):
             base_version = 0
         target = self._committed.get_coefficients(target_version)
-        data = encode_update(target.compute_deltas_from(self._committed.get_coefficients(base_version)))
+        base = self._committed.get_coefficients(base_version)
+        data = b"".join(self._encode_block_delta(i, base, target) for i in target.list_changed_blocks(base))
         chunks = [data[offset : offset + PART_SIZE] for offset in range(0, len(data), PART_SIZE)] or [b""]
         return [
             UpdatePart(base_version, target_version, target.digest, len(chunks), part_index, chunk)

@@ -1,7 +1,7 @@
 """The integer coefficients that define one policy version."""
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import cached_property
 
 import numpy as np
@@ -35,6 +35,17 @@ class Coefficients:
         values = self._blocks.get(block_index)
         return np.zeros(self.block_size, np.int32) if values is None else values
 
+    def get_block_digest(self, block_index: int) -> bytes | None:
+        return self._block_digests.get(block_index)
+
+    def replace_blocks(self, sources: Iterable["Coefficients"]) -> "Coefficients":
+        """Return these coefficients with the nonzero blocks of `sources`, which are shared and not hashed."""
+        result = Coefficients(self.block_size)
+        for source in (self, *sources):
+            result._blocks |= source._blocks
+            result._block_digests |= source._block_digests
+        return result
+
     def add_deltas(self, deltas: Mapping[int, IntArray]) -> "Coefficients":
         """Return these coefficients with each block's delta added."""
         result = Coefficients(self.block_size)
@@ -51,12 +62,19 @@ class Coefficients:
                 result._block_digests.pop(block_index, None)
         return result
 
+    def list_changed_blocks(self, base: "Coefficients") -> list[int]:
+        """Return the indexes of the blocks that differ from those of `base`, in order."""
+        return [
+            block_index
+            for block_index in sorted(self._blocks.keys() | base._blocks.keys())
+            if self._block_digests.get(block_index) != base._block_digests.get(block_index)
+        ]
+
     def compute_deltas_from(self, base: "Coefficients") -> dict[int, IntArray]:
         """Return the per-block deltas that turn `base` into these coefficients, in block order."""
         return {
             block_index: self.get_block(block_index) - base.get_block(block_index)
-            for block_index in sorted(self._blocks.keys() | base._blocks.keys())
-            if self._block_digests.get(block_index) != base._block_digests.get(block_index)
+            for block_index in self.list_changed_blocks(base)
         }
 
     @cached_property

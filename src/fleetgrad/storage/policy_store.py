@@ -89,10 +89,10 @@ class PolicyStore:
             raise ChainError(f"the coefficients of version={step.version} do not match its policy_digest")
         return coefficients
 
-    def _read_block(self, block_index: int, checkpoint_version: int) -> IntArray:
+    def _read_block(self, block_index: int, checkpoint_version: int) -> Coefficients:
         query = "SELECT data FROM checkpoints WHERE block_index = ? AND version = ?"
         [(data,)] = self._connection.execute(query, (block_index, checkpoint_version)).fetchall()
-        return self._decode_update(data)[block_index]
+        return Coefficients(self._spec.block_size).add_deltas(self._decode_update(data))
 
     def _read_checkpoint(self, checkpoint_version: int) -> Coefficients:
         rows = self._connection.execute(
@@ -101,5 +101,5 @@ class PolicyStore:
             "FROM blocks",
             (self._spec.block_count, checkpoint_version),
         ).fetchall()
-        blocks = {index: self._get_block(index, version) for index, version in rows if version is not None}
-        return Coefficients(self._spec.block_size).add_deltas(blocks)
+        blocks = [self._get_block(index, version) for index, version in rows if version is not None]
+        return Coefficients(self._spec.block_size).replace_blocks(blocks)
