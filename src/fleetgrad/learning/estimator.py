@@ -39,20 +39,6 @@ def compute_weighted_score(
     return compute_parameter_gradient(spec, parameters, activations, scores)
 
 
-def compute_block_gradients(
-    basis: BlockBasis,
-    parameters: FloatArray,
-    trajectories: Trajectories,
-    block_indexes: Sequence[int],
-    *,
-    discount: float,
-) -> FloatArray:
-    """Return `compute_full_gradient` in each block, with shape (len(block_indexes), block_size)."""
-    return _project_gradient(
-        basis, compute_full_gradient(basis.spec, parameters, trajectories, discount=discount), block_indexes
-    )
-
-
 def estimate_full_gradients(
     spec: PolicySpec,
     parameters: FloatArray,
@@ -101,10 +87,6 @@ def estimate_block_gradients(
         population=population,
     )
     return [
-        _project_gradient(basis, gradient, member_blocks)
+        np.stack([basis.project(gradient, block_index) for block_index in member_blocks])
         for gradient, member_blocks in zip(gradients, block_indexes, strict=True)
     ]
-
-
-def _project_gradient(basis: BlockBasis, gradient: FloatArray, block_indexes: Sequence[int]) -> FloatArray:
-    return np.stack([basis.project(gradient, block_index) for block_index in block_indexes])

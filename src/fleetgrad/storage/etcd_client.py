@@ -33,7 +33,6 @@ class NoQuorumError(EtcdError):
 class KeyValue(msgspec.Struct):
     key: bytes
     value: bytes = b""
-    mod_revision: int = 0
 
 
 class ResponseHeader(msgspec.Struct):
