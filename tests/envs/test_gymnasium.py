@@ -121,3 +121,10 @@ def test_non_finite_observation_is_reported():
 def test_invalid_environment_names_the_cause(table, message):
     with pytest.raises(InputError, match=message):
         create_from_table(**table)
+
+
+def test_action_bounds_whose_range_overflows_are_refused(monkeypatch):
+    bound = np.finfo(np.float32).max
+    monkeypatch.setattr(EchoEnvironment, "action_space", gymnasium.spaces.Box(-bound, bound, (1,)))
+    with pytest.raises(InputError, match="bounded float Box"):
+        create_from_table(name="Echo-v0")

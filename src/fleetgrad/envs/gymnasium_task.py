@@ -78,6 +78,12 @@ def _describe_observations(
     }
 
 
+def _has_finite_range(space: spaces.Box) -> bool:
+    """`Box.is_bounded` also accepts the largest floats as bounds, whose difference overflows."""
+    with np.errstate(over="ignore"):
+        return bool(np.isfinite(space.high - space.low).all())
+
+
 class GymnasiumTask:
     def __init__(
         self, config: EnvironmentConfig, create_environment: Callable[..., Environment], sample: Environment
@@ -108,7 +114,7 @@ class GymnasiumTask:
         if isinstance(space, spaces.Discrete):
             self.action_kind, self.action_size = "discrete", int(space.n)
             self.action_description = f"index + {space.start} is the action of {space}"
-        elif isinstance(space, spaces.Box) and space.is_bounded() and space.dtype.kind == "f":
+        elif isinstance(space, spaces.Box) and space.dtype.kind == "f" and _has_finite_range(space):
             self.action_kind, self.action_size = "continuous", math.prod(space.shape)
             self.action_description = f"[-1, 1] maps linearly to the bounds of {space}"
         else:
