@@ -4,6 +4,7 @@ import base64
 import http.client
 import os
 import re
+import socket
 import ssl
 import stat
 from pathlib import Path
@@ -265,3 +266,13 @@ def test_metrics_cover_the_alert_rules_and_the_manual_and_name_no_device(admin):
     names = {family.name + "_total" * (family.type == "counter") for family in families}
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "deploy/alerts/rules.yml").read_text())) <= names
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "docs/monitoring.md").read_text())) == names
+
+
+def test_malformed_request_to_the_metrics_port_is_not_logged(admin, cluster):
+    replica = admin.replicas[0]
+    with socket.create_connection((replica.host, replica.metrics_port), 30) as connection:
+        connection.sendall(b"GET /healthz HTTP/1.1\r\nContent-Length: malformed\r\n\r\n")
+        assert b" 400 " in connection.recv(1024)
+    assert not any(
+        "Content-Length" in log.read_text() for log in cluster.layout.directory.glob("*/replica.log")
+    )

@@ -1,10 +1,12 @@
 """Run the admin API, health endpoints and metrics of a replica."""
 
 import contextlib
+import logging
 import ssl
 from collections.abc import AsyncIterator, Iterable
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
@@ -17,6 +19,11 @@ from fleetgrad.server.cluster.tls import create_admin_server_context, load_serve
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.storage.commit_log import CommitLog
+
+
+def _is_server_event(record: logging.LogRecord) -> bool:
+    """aiohttp logs a traceback for each malformed request, and the metrics port needs no credentials."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
 @contextlib.asynccontextmanager
@@ -35,6 +42,7 @@ async def _serve_routes(
 
 
 async def serve_admin(config: ReplicaConfig) -> None:
+    logging.getLogger("aiohttp.server").addFilter(_is_server_event)
     follower = ArchiveFollower(config.archive_path)
     reader = ArchiveReader(config.archive_path)
     host, address = config.listen_host, config.address
