@@ -5,6 +5,7 @@ from typing import Annotated, Any
 
 import msgspec
 import typer
+from rich.box import SIMPLE_HEAD
 from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
@@ -27,7 +28,9 @@ def _format_value(value: Any) -> str:
 
 
 def _create_row_table(rows: Sequence[Mapping[str, Any]], title: str | None = None) -> Table:
-    table = Table(*(Column(name, overflow="fold") for name in rows[0]), title=title, title_justify="left")
+    columns = (Column(name, overflow="fold") for name in rows[0])
+    # Without borders or padding, the evaluation table fits a terminal of 80 columns.
+    table = Table(*columns, title=title, title_justify="left", box=SIMPLE_HEAD, padding=0, show_edge=False)
     for row in rows:
         table.add_row(*(Text(_format_value(row.get(column))) for column in rows[0]))
     return table
@@ -50,4 +53,6 @@ def print_result(result: Any, as_json: bool) -> None:
             row_tables.append(_create_row_table(value, name))
         else:
             fields.add_row(Text(name, style="bold"), Text(_format_value(value)))
-    console.print(fields, *row_tables)
+    console.print(fields)
+    for table in row_tables:
+        console.print("", table)

@@ -48,7 +48,7 @@ def show_progress(scenario: Scenario, console: Console | None = None) -> Iterato
     console = console or Console(stderr=True)
     columns = (
         progress.BarColumn(24),
-        progress.TimeRemainingColumn(),
+        progress.TimeRemainingColumn(compact=True),
         progress.TextColumn("{task.description}"),
     )
     total_seconds = scenario.hours * 3600

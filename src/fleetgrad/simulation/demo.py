@@ -26,7 +26,7 @@ class DemoResult:
 def create_demo_scenario(core_count: int, training_seconds: float) -> Scenario:
     """Return the full-size policy with the largest fleet and the fastest clock that the cores can carry."""
     online_count = min(3000, 400 * core_count)
-    time_scale = min(20, 8 + 2 * core_count)
+    time_scale = min(20, 4 + 2 * core_count)
     settings = {
         "hours": training_seconds * time_scale / 3600,
         "coordinator.time_scale": time_scale,
