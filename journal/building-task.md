@@ -57,9 +57,20 @@ what the fleet observes. Shifting its comfort band would have made it look worse
 
 ## Transfer to OCHRE
 
-One policy (`scenarios/murrow.toml`, commit 5f3166d) was run once on OCHRE's three houses; `docs/buildings.md` has the
-table. Its gain over the thermostat fell from 1.48 per day on this task to +0.07, +0.12 and -0.21, and the fixed schedule
-beat it in all three. The loss is discomfort: the cost saving, 25%, is the same as here. Nothing was tuned on these
-houses. Possible causes, none isolated: Denver is cooler than the synthetic days and has events on 16% of days against
+Two policies from `scenarios/murrow.toml`, seed 0, were each run once on OCHRE's three houses. `docs/buildings.md` has
+the final learner's tables. The first policy came from an earlier learner (commit 5f3166d):
+
+| Task | Return − thermostat | Cost | kWh | Event kW | Discomfort, K·h |
+|---|---|---|---|---|---|
+| This task (return -2.82, 95th percentile of discomfort 7.71) | +1.48 | 2.45 | 18.39 | 0.02 | 2.60 |
+| `bldg0112631-up00` | +0.07 ± 0.06 | 0.97 | 6.31 | 0.04 | 4.04 |
+| `bldg0112631-up11` | +0.12 ± 0.06 | 0.69 | 4.77 | 0.01 | 2.56 |
+| `BEopt_example` | -0.21 ± 0.05 | 0.11 | 0.89 | 0.00 | 3.50 |
+
+The fixed schedule beat it in all three houses. The final learner gains 0.02 more on this task and 0.01 to 0.09 more in
+OCHRE, and passes the schedule only in the house where both lose to the thermostat. For both policies the loss is
+discomfort: the cost saving is as large as here. Nothing was tuned on these houses.
+
+Possible causes, none isolated: Denver is cooler than the synthetic days and has events on 16% of days against
 39%; the script gives the policy typical values for heat loss and capacitance, not the house's; and OCHRE's comfort is
 sampled every 10 minutes, not hourly. An untrained network, run first to check the script, lost 0.5 to 1.0 per day.
