@@ -111,7 +111,7 @@ def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluste
     first_backup = run_command(cluster.layout.directory, "backup", "create", backup_directory)
     submission = device.create_submission(admin.get_status().version)
     outcome = device.wait_for_outcome(submission)
-    admin.revoke_devices([revoked.name])
+    admin.revoke_devices([revoked.name], "stolen-device")
     backup = run_command(cluster.layout.directory, "backup", "create", backup_directory)
     assert backup["copied_entry_count"] == backup["head_index"] - first_backup["head_index"]
     assert {stat.S_IMODE(path.stat().st_mode) for path in backup_directory.iterdir()} == {0o600}
@@ -121,9 +121,11 @@ def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluste
 
     damaged_directory = shutil.copytree(backup_directory, tmp_path / "damaged")
     archive_path = damaged_directory / "archive.sqlite"
-    archive_path.write_bytes(archive_path.read_bytes().replace(b"restored-revoked", b"restored-REVOKED"))
-    with pytest.raises(FleetgradError, match="hash chain"):
-        run_command(directory, "backup", "restore", damaged_directory)
+    intact_content = archive_path.read_bytes()
+    for text, expected_message in ((b"restored-revoked", "table=agents"), (b"stolen-device", "hash chain")):
+        archive_path.write_bytes(intact_content.replace(text, text.upper()))
+        with pytest.raises(FleetgradError, match=expected_message):
+            run_command(directory, "backup", "restore", damaged_directory)
     report = run_command(directory, "backup", "restore", backup_directory)
     assert report["backup_version"] == outcome.value < lost_version < report["version"]
     run_command(cluster.layout.directory, "backup", "create", backup_directory)
