@@ -1,10 +1,12 @@
 """Slow links, changing addresses, failover, pauses and refusals."""
 
 import itertools
+import random
 from dataclasses import replace
 
 import pytest
 
+from fleetgrad.agent.link import Link
 from fleetgrad.coordinator.entries import OperatorPause, Revocation
 from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
@@ -108,6 +110,16 @@ def test_agent_leaves_a_dead_replica(delay_seconds):
         world.restart_gateway(replica_index)
         world.run_for(7 * delay_seconds)
         assert min(measure_slot_shares(world, controllers, 1)) > 0.85
+
+
+@pytest.mark.parametrize("replica_count", range(1, 7))
+def test_failures_visit_every_replica_before_repeating_one(replica_count):
+    for seed in range(10):
+        link, visited = Link(replica_count, random.Random(seed)), set()
+        for _ in range(replica_count):
+            visited.add(link.replica_index)
+            link.record_failure(0.0)
+        assert visited == set(range(replica_count))
 
 
 def test_pause_holds_few_submissions_and_ends_by_itself():

@@ -1,5 +1,6 @@
 """Round-trip estimation, backoff and the choice of replica."""
 
+import math
 import random
 
 MAX_ROUND_TRIP_SECONDS = 1500.0
@@ -52,8 +53,7 @@ class Link:
     def record_failure(self, now: float) -> None:
         """Leave the replica. From the second consecutive failure, also back off with jitter."""
         if self._replica_count > 1:
-            # Three and five are prime, so one stride tries every replica before it repeats one.
-            self._stride = self._stride or self._rng.randrange(1, self._replica_count)
+            self._stride = self._stride or self._draw_stride()
             self.replica_index = (self.replica_index + self._stride) % self._replica_count
             if self.round_trip_seconds is None and not self._failure_count:
                 # Agents that started together must not all time out into the next replica together.
@@ -65,3 +65,8 @@ class Link:
 
     def suspend_until(self, time: float) -> None:
         self.resume_time = max(self.resume_time, time)
+
+    def _draw_stride(self) -> int:
+        """Return a step that visits every replica before it repeats one."""
+        count = self._replica_count
+        return self._rng.choice([stride for stride in range(1, count) if math.gcd(stride, count) == 1])
