@@ -1,8 +1,8 @@
 """ByzFL's CAF on a round like that of `fleetgrad bench aggregate`: 3,000 x 200,000, 20% ALIE colluders.
 
-python -m venv /tmp/byzfl && /tmp/byzfl/bin/pip install torch scipy
-/tmp/byzfl/bin/pip install --no-deps byzfl==0.0.11
-taskset -c 0-7 /tmp/byzfl/bin/python benchmarks/byzfl_aggregate.py
+python -m venv ../byzfl-venv && ../byzfl-venv/bin/pip install torch scipy
+../byzfl-venv/bin/pip install --no-deps byzfl==0.0.11
+taskset -c 0-7 ../byzfl-venv/bin/python benchmarks/byzfl_aggregate.py
 """
 
 import importlib.util
