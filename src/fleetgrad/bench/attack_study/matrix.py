@@ -11,7 +11,7 @@ HONEST = "none"
 DEFAULT_VARIANT = "default"
 SHORT_UNFILTERED_VARIANT = "unfiltered_2_hours"
 WORST_ATTACK = "adaptive_decoys"
-"""On the tuning seed."""
+"""The worst during the first hours. Others can end lower."""
 BYTE_BUDGETS = (10_000, 20_000, 30_000, 50_000)
 
 
@@ -62,13 +62,14 @@ _HONEST_ABLATIONS = {
 # 4,000 adversarial identities, a fifth of the enrolled fleet, of which about 570 submit at any time.
 _SPARE_IDENTITIES = (
     "fleet.online_count=6400",
+    "coordinator.min_active_agents=3000",
     "fleet.adversary_fraction=0.625",
     "fleet.attack_options={turn_count=7, turn_rounds=105, abstains_between_turns=true}",
 )
 
 # The longest runs come first, so that they start first.
 VARIANTS = {
-    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "decoys"), 1, 1),
+    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "decoys", "stale_firmware", "alie"), 1, 1),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
     DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
     "unfiltered": Variant((_UNFILTERED,), (WORST_ATTACK,), 1),

@@ -1,6 +1,7 @@
 """The plots of the attack benchmark. Each is drawn only if its runs exist."""
 
 from collections.abc import Mapping
+from itertools import cycle
 from pathlib import Path
 from statistics import fmean
 
@@ -16,9 +17,11 @@ from fleetgrad.bench.attack_study.matrix import (
     Run,
 )
 from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
+from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.simulation.report import Report
 
 _COLORS = {DEFAULT_VARIANT: "#0072B2", "unfiltered": "#D55E00", HONEST: "#009E73", "reference": "#7F7F7F"}
+_ATTACK_COLORS = ("#0072B2", "#CC79A7", "#E69F00", "#56B4E9")
 _LOWEST_DRAWN_GAIN = -0.5
 _GOAL_GAIN = 0.95
 
@@ -45,14 +48,14 @@ def _draw_curve(
         axes.fill_between(hours, returns.min(axis=0), returns.max(axis=0), color=color, alpha=0.2, lw=0)
 
 
-def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, attack: str) -> None:
+def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, attacks: list[str]) -> None:
     honest = next(report for run, report in reports.items() if run[:2] == (variant, HONEST))
     _draw_curve(axes, reports, (variant, HONEST), "all honest", _COLORS[HONEST])
-    _draw_curve(axes, reports, (variant, attack), f"under {attack}", _COLORS[DEFAULT_VARIANT])
+    for attack, color in zip(attacks, cycle(_ATTACK_COLORS), strict=False):
+        _draw_curve(axes, reports, (variant, attack), f"under {attack}", color)
     if variant == DEFAULT_VARIANT:
-        _draw_curve(
-            axes, reports, ("unfiltered", attack), f"unfiltered, under {attack}", _COLORS["unfiltered"]
-        )
+        case = (SHORT_UNFILTERED_VARIANT, attacks[0])
+        _draw_curve(axes, reports, case, f"unfiltered, under {attacks[0]}", _COLORS["unfiltered"])
     for name, value in honest.baseline_returns.items():
         axes.axhline(value, color=_COLORS["reference"], linestyle=":", linewidth=1)
         axes.text(honest.fleet_hours, value, name, color=_COLORS["reference"], ha="right", va="top")
@@ -87,20 +90,23 @@ def _draw_gains(axes: Axes, results: list[CaseResult], attacks: list[str], varia
 def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
     points: dict[float, list[tuple[float, float]]] = {}
     budgets = {f"budget_{budget}": budget for budget in BYTE_BUDGETS}
+    budgets[DEFAULT_VARIANT] = FleetConfig().byte_budget
     for run, report in reports.items():
         default = reports.get(Run(DEFAULT_VARIANT, HONEST, run.seed))
         if run.variant in budgets and run.attack == HONEST and default:
             point = (compute_gain(report.final_return, default), report.mean_bytes_per_online_hour)
             points.setdefault(budgets[run.variant] / 1000, []).append(point)
+    points = dict(sorted(points.items()))
     gains = [fmean(gain for gain, _ in values) for values in points.values()]
     axes.plot(list(points), gains, "o-", color=_COLORS[DEFAULT_VARIANT])
     for (budget, values), gain in zip(points.items(), gains, strict=True):
-        label = f"{gain:.3f}\n{fmean(used for _, used in values) / 1000:.0f} KB/h used"
-        axes.annotate(label, (budget, gain), (6, -22), textcoords="offset points", fontsize=8)
+        label = f"{gain:.3f}\n{fmean(used for _, used in values) / 1000:.0f} KB/h"
+        axes.annotate(label, (budget, gain), (0, -26), textcoords="offset points", fontsize=8, ha="center")
     axes.set_xscale("log")
     axes.set_xticks(list(points), [f"{budget:.0f}" for budget in points])
     axes.minorticks_off()
-    axes.margins(0.15)
+    axes.set_title("Gain, and mean traffic per online hour")
+    axes.set_ylim(min(*gains, 1) - 0.1, max(gains) + 0.02)
     axes.set(xlabel="Byte budget (KB in any hour)", ylabel="Gain relative to the default budget")
 
 
@@ -108,15 +114,20 @@ def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], direct
     attacked = sorted((r for r in results if r.attack != HONEST), key=lambda r: min(r.retained_gains))
     if attacks := [result.attack for result in attacked if result.variant == DEFAULT_VARIANT]:
         figure, (learning_axes, *gain_axes) = _create_figure(12, 6, (2.2, 1, 1))
-        _draw_learning(learning_axes, reports, DEFAULT_VARIANT, attacks[0])
-        learning_axes.set_title("Learning under the worst attack")
+        # The attack with the lowest final gain, and the one with the lowest gain at any time.
+        cases = [result for result in attacked if result.variant == DEFAULT_VARIANT]
+        deepest = min(cases, key=lambda result: result.min_gain_after_first_hour or 0)
+        _draw_learning(
+            learning_axes, reports, DEFAULT_VARIANT, list(dict.fromkeys([attacks[0], deepest.attack]))
+        )
+        learning_axes.set_title("Learning under the worst attacks")
         for axes, variant in zip(gain_axes, (DEFAULT_VARIANT, SHORT_UNFILTERED_VARIANT), strict=True):
             _draw_gains(axes, results, attacks, variant)
-            axes.set_title(variant.replace("_", " ").capitalize())
+            axes.set_title("Default" if variant == DEFAULT_VARIANT else "Unfiltered, after 2 hours")
         figure.savefig(directory / "retained-gain.png")
-    if long_result := next((result for result in attacked if result.variant == "24_hours"), None):
+    if attacks := [result.attack for result in attacked if result.variant == "24_hours"]:
         figure, (axes,) = _create_figure(7, 4)
-        _draw_learning(axes, reports, long_result.variant, long_result.attack)
+        _draw_learning(axes, reports, "24_hours", attacks)
         figure.savefig(directory / "24-hours.png")
     if any(result.variant.startswith("budget_") and result.relative_gains for result in results):
         figure, (axes,) = _create_figure(7, 4)
