@@ -1,0 +1,62 @@
+# Speed of the gateway and the simulator
+
+Timings are three alternating runs on an idle 32-core machine, unless they say otherwise.
+
+## Ingest
+
+The limit per submission is about 15 microseconds: two AEAD calls and two system calls. In one process the core took
+140 (receive 27, answer 31, list 3, close 35, archive 1, acknowledge 43). A live gateway takes about 300, with first
+contacts, head confirmations, the event loop and every worker's pass over each manifest.
+
+The first `bench round` showed a surprise: etcd used more CPU than the gateways (25 s against 18 s), nearly all of it
+for head confirmations at 40 a second per worker.
+
+| Change | Reason |
+|---|---|
+| `1aa8f98`: one confirmation per 100 ms, not 25 ms | etcd's CPU under `ingest` fell from 14.5 to 11.2 s. It adds about 35 ms to a fetch, on links of at least 500 ms |
+| `d82390d`: a higher threshold for the cyclic collector | A list comprehension over 20,000 records showed 0.38 s in the profile, which looks like collection |
+| `3da9fb7`: one digest and one schedule per waiting request | Both were computed twice |
+
+Together: 7,640 (7,140 to 9,680) to 9,860 (9,190 to 10,580) a second. They were not timed one by one; only the first has
+a figure of its own, etcd's CPU.
+
+Not done:
+
+- **Answering submissions without a confirmation.** Safe for outcomes, but half of real traffic is fetches, so the
+  confirmations would continue. It would speed up only the benchmark, and let a replaced key be served for a moment.
+- **Calling libsodium past PyNaCl's argument checks.** Perhaps 8 microseconds of 300, through a private module.
+- **A native gateway.** The live profile is flat: no function has more than 7% of the samples. At 2,500 times
+  Murrow's rate this is not the critical path, so it stays 20 times above its limit, in plain Python.
+
+The first version of the benchmark gave every agent a slot in every round and lowered the adversary fraction to match
+the offered rate. That tunes the product to the load; it now uses a real window of four rounds.
+
+## A reconnection storm
+
+With one of five replicas down, the last of 150,000 new agents was served after 73 s; the goal is 60. An agent that
+knows no round-trip time waits 4, 12 and 36 s, so that was three failures in a row. It could pick the dead replica again,
+and all agents timed out into the survivors at the same instant. With a fixed stride through the replicas and up to 8 s
+of jitter on the first retry: 28 s. One run each, both changes together.
+
+## The simulator
+
+| Step | Times real time | Note |
+|---|---|---|
+| Each process computes its own members' gradients | 48 | 375 rows of 32 episodes; only 16 of 32 cores busy |
+| Gradients dealt evenly to all processes, four per batch (`e202716`) | 40, against 45 before it | Half-hour runs; inside the old range. No gain |
+| Two per batch, glibc keeps freed memory, and rounds of 125 rows of 64 episodes | 76, against 50 | Mostly the third: a third fewer episodes per round |
+
+The wrong guess was that imbalance and small batches explained 31 ms of CPU per gradient, against 10 ms on the
+development machine. A direct test on the benchmark machine, for 32 episodes:
+
+| Processes | The three matrix products | Whole gradient, batch of 1 | 2 | 4 | 8 |
+|---|---|---|---|---|---|
+| 1 | 9.9 ms | 19.5 | 17.7 | 17.8 | 17.4 |
+| 30 | 14.9 ms | 28.5 | 25.0 | 26.7 | 25.4 |
+
+That processor has half the vector width, and slows by half again when all cores work. A gradient is at 60% of the
+matrix-product limit whatever the batch, and keeping freed memory gained 0 to 6% there. Even dealing stays, because
+with 112 gradients over 30 processes the busiest would otherwise get twice the mean; that was not timed separately.
+
+Reaching 100 needs the serial half of a round to overlap with the next round's gradients. Those depend on the version
+that the serial half commits, so only agents on slow links could run ahead.
