@@ -39,5 +39,5 @@ the other processes started, and tests shared the cores. A large archive is now 
 load and archive size too, so this change's own gain is not isolated.
 
 The second run's memory rose by 460 MB outside etcd, and levelled off at about 80,000 versions. The benchmark does not
-show in which process. The unconfirmed explanation is the cache of 256 versions: a reader that skips versions rebuilds
-each one from a checkpoint without sharing blocks, so the cache grows until all blocks have been trained.
+show in which process. The unconfirmed explanation is the admin process, which evaluates only some versions. It rebuilds
+each one from a checkpoint without sharing blocks, so its cache of 256 versions grows until all blocks have been trained.

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fleetgrad.config.replica import load_replica_config
 from fleetgrad.server.cluster.creation import move_replica
@@ -398,6 +399,8 @@ def test_full_disk_stops_one_replica_until_space_returns(tmp_path):
         (mounted_path / "filler").unlink()
         cluster.wait_for_report(B, lambda r: r.archive and r.archive.head_index == len(cluster.committed))
         cluster.wait_until_ready()
+        # The writer reads B's gate file, which exists only in B's mount namespace.
+        cluster.configs[B] = replace(cluster.configs[B], data_directory=str(mounted_path))
         cluster.kill_replicas(A)
         cluster.commit_entries(1, [B])
 
