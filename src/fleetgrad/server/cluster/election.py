@@ -77,10 +77,6 @@ class LearnerElection:
         is_recent = time.monotonic() - self._renewal_time < 2 * TAKEOVER_SECONDS
         return is_recent and self.leader_name == self._config.name
 
-    async def wait_until_leader(self) -> None:
-        while not self.is_leader:
-            await asyncio.sleep(0.02)
-
     async def _run(self) -> None:
         async with create_session(self._config) as session, asyncio.TaskGroup() as tasks:
             etcd = create_local_etcd_client(self._config, session)
@@ -99,7 +95,8 @@ class LearnerElection:
     async def _monitor_archive(self, log: CommitLog, archiver: ArchiverClient) -> None:
         """Record the last time at which the archive held the head that the previous poll saw."""
         previous_head_index = None
-        while True:
+        # A cancellation that coincides with a request's timeout can surface as that timeout, and be lost.
+        while not self._stop_requested.is_set():
             with contextlib.suppress(EtcdError):
                 head_index = (await log.read_bounds()).head_index
                 status = await archiver.fetch_status()
