@@ -56,6 +56,15 @@ def test_distant_group_is_refused_without_honest_rows(rows, noise_scale):
     assert refused[50:].sum() <= 2
 
 
+@pytest.mark.parametrize("norm_ratio", [1.8, 3, 5])
+def test_overlong_aligned_rows_are_refused_instead_of_shrunk_to_the_center(rows, norm_ratio):
+    rows[:50] = 0.3 * rows[:50] + norm_ratio
+    rows[50:75] *= 2  # honest rows that are as long, in unrelated directions
+    refused = find_refused(rows)
+    assert refused[:50].all()
+    assert refused[50:].sum() <= 2
+
+
 def test_identical_rows_at_the_center_do_not_get_honest_rows_refused(rows):
     rows[:60] = 0
     assert find_refused(rows)[60:].sum() <= 2

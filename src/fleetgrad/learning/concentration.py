@@ -4,7 +4,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 
-_FULL_WEIGHT_RATIO = 1.5
+FULL_WEIGHT_RATIO = 1.5
 """A row beyond this multiple of the median norm is clipped further, by the square of its excess."""
 _MIN_NORM_RATIO = 0.25
 """Normalized advantages keep an honest row's norm above this fraction of the median, unless it is zero."""
@@ -32,7 +32,7 @@ def compute_clipping_scales(
     bound = max(float(ordered[-1 - adversary_bound]), expected_norm)
     radius = median if median > _ZERO_NORM_RATIO * bound else bound
     scales = np.divide(radius, norms, out=np.ones_like(norms), where=norms > radius)
-    scales *= np.minimum(scales * _FULL_WEIGHT_RATIO, 1) ** 2
+    scales *= np.minimum(scales * FULL_WEIGHT_RATIO, 1) ** 2
     is_too_large = norms > bound / false_rejection_probability**0.5
     is_too_small = (norms > _ZERO_NORM_RATIO * bound) & (norms < _MIN_NORM_RATIO * median)
     return np.where(is_too_large | is_too_small, 0, scales)
