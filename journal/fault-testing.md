@@ -72,6 +72,20 @@ Wrong guesses:
 - About 50 random corruptions of the archive file found nothing: they hit entries or page headers, which are
   verified. A fault that was aimed at the one unverified table failed on its first run.
 
+## Repeating the check after the last fixes
+
+The check was repeated with new seeds, each run once, and found no violation and no stall. docs/promises.md has
+the figures. They replace those of earlier commits, which had no violation either: 79 faults each on three
+replicas (seeds 4 and 5, slowest recovery 10.4 and 12.0 s) and on five (seed 6, 10.1 s), and 40 faults on separate
+machines. The repeat on five replicas covered only 22 of the 79 faults.
+
+- The schedule on separate machines does not wait for recovery, so it gives no recovery time per fault. The longest
+  intervals between new versions in the clients' history were 22.9 s (two power losses of all replicas, 10 s
+  apart) and 21.0 s (one, and then a partition of all three). An isolated power loss of all replicas cost 10 to 14 s.
+- `2c4a890` changed the restore test, because the table comparison now finds a changed device name before the hash
+  chain does. The test is stricter than before: it keeps that corruption and adds one that only the chain finds. It
+  fails when the hash comparison is removed from `archive_checks.py`, and when a table mismatch is not reported.
+
 ## Failover in real time
 
 The benchmark runs at four times real time, which makes the agents' timeouts four times shorter too. A run at
