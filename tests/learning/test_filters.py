@@ -39,6 +39,11 @@ def test_rows_are_clipped_to_the_median_or_refused_by_norm():
     np.testing.assert_allclose(scales, [1, 0, 1, 1, 1, 1, 1, 1, 2 / 3, 1 / 12, 0])
 
 
+def test_row_that_clipping_would_shrink_to_the_center_is_refused():
+    scales = compute_clipping_scales(np.array([1, 1, 1, 1, 2.9, 3.1]), 2, 1, false_rejection_probability=0.02)
+    assert (scales > 0).tolist() == [True] * 5 + [False]
+
+
 def test_informative_rows_are_kept_when_most_rows_are_zero():
     assert compute_clipping_scales(np.array([0, 0, 1e-12, 0, 3.0]), 1, 4, 0.02).tolist() == [1] * 5
 

@@ -36,7 +36,8 @@ def find_long_aligned_rows(gradients: FloatArray, norms: FloatArray, adversary_b
         return is_aligned
     units = ScaledRows.from_scales(gradients, np.divide(1, norms, out=np.zeros_like(norms), where=is_long))
     is_aligned[units.indexes] = units.project_rows(units.mean) > _MIN_ALIGNMENT * np.linalg.norm(units.mean)
-    return is_aligned & (min_group_size <= is_aligned.sum() <= adversary_bound)
+    is_aligned &= min_group_size <= is_aligned.sum() <= adversary_bound
+    return is_aligned
 
 
 def find_colluders(

@@ -34,5 +34,5 @@ def compute_clipping_scales(
     scales = np.divide(radius, norms, out=np.ones_like(norms), where=norms > radius)
     scales *= np.minimum(scales * FULL_WEIGHT_RATIO, 1) ** 2
     is_too_large = norms > bound / false_rejection_probability**0.5
-    is_too_small = (norms > _ZERO_NORM_RATIO * bound) & (norms < _MIN_NORM_RATIO * median)
+    is_too_small = (norms > _ZERO_NORM_RATIO * bound) & (norms * scales < _MIN_NORM_RATIO * median)
     return np.where(is_too_large | is_too_small, 0, scales)
