@@ -91,3 +91,12 @@ machines. The repeat on five replicas covered only 22 of the 79 faults.
 The benchmark runs at four times real time, which makes the agents' timeouts four times shorter too. A run at
 `--time-scale 1` was ended after about 12 trials to free its machine. In the learners' logs no round had paused, and
 the slowest commit came 1.44 s after its close, so the acceleration does not seem to flatter the result.
+
+| `target_round_size` | Machine | Worst delay of 20 trials |
+|---|---|---|
+| 375 | Idle | 1.56, 1.59, 1.72 s |
+| 187 | Load average 65 on 32 cores, two runs on the same 8 | 60, 53 s. Eleven trials of 40 were whole rounds late, four of them after a kill of the learner alone. No violation |
+| 125 | Idle | 1.58, 1.49 s |
+
+The overloaded runs kept no logs, so a starved fleet is the probable cause, not a confirmed one. Smaller rounds also
+leave less slack: at 125, rounds had about 100 rows and as few as 78 after the warm-up, against 75 required.
