@@ -95,7 +95,7 @@ the slowest commit came 1.44 s after its close, so the acceleration does not see
 | `target_round_size` | Machine | Worst delay of 20 trials |
 |---|---|---|
 | 375 | Idle | 1.56, 1.59, 1.72 s |
-| 187 | Load average 65 on 32 cores, two runs on the same 8 | 60, 53 s. Eleven trials of 40 were whole rounds late, four of them after a kill of the learner alone. No violation |
+| 187 | Load average 65 on 32 cores, two runs on the same 8 | 60, 53 s. Eleven trials of 40 were whole rounds late, three of them after a kill of the learner alone. No violation |
 | 125 | Idle | 1.58, 1.49 s |
 
 The overloaded runs kept no logs, so a starved fleet is the probable cause, not a confirmed one. Smaller rounds also
