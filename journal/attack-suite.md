@@ -72,3 +72,37 @@ strategy over the same space, with `Learner.compute_step` as its oracle.
 - Decoys came from reading the filter: it tests 6 directions among 16 principal ones, so groups with persistent, mutually cancelling
   offsets can occupy all of them.
 - `adaptive` is greedy over one round, so it does not see the history that it builds up. A fixed attack with decoys beat it.
+
+## Stage 4: small norms refused, repeated gradients weighted down (64 episodes, 187 rows, read at 0.8 to 1 hour)
+
+`ipm_small` rose to 0.98 and `decoys` to 0.92. Decoys added to the adaptive search (`adaptive_decoys`) gave 0.87, the worst of 48.
+Wrong guesses: two coalitions of 10%, each under the filter's 14% (0.96), and decoys with 15% to 35% of the variance, under the
+repetition test (0.93 to 0.97), were both weaker than full decoys.
+
+## The reported matrix found what the sweeps missed
+
+`docs/results.md` has the figures. After 6 hours `adaptive_decoys` had recovered to 0.96 to 0.98, and the worst were `stale_firmware`
+and plain `alie`. Both had been dropped from the sweeps: `alie` had kept 0.99 in stage 2. **Rerun the whole suite after every change
+of the defence, and rank attacks at the reported horizon.** A sweep of ALIE followed (seed 1, 3 hours):
+
+| Magnitude | 0.5 | 1 | 1.5 | 2.2 | -1.5 |
+|---|---|---|---|---|---|
+| Retained gain | 0.997 | 0.987 | 0.938 | 0.892 | 0.918 |
+| Adversarial refused | 99% | 80% | 4% | 0% | 3% |
+
+On the reported seeds, after 6 hours, magnitudes 2.2, 3.2, 5 and -2.5 kept 0.917, 0.890, 0.997 and 0.890 (means; the lowest is 0.874).
+
+At magnitude 2.2 the colluders' whitened norm is 4 to 5 medians, under the refusal limit of about 7. Clipping by the square of the
+excess shrinks them to 0.1 medians: the cluster at the centre of `ipm_small`, but past the small-norm refusal, which tests the norm
+before clipping. Testing `norms * scales` there instead gave 0.996 at magnitude 2.2, left the honest run unchanged (-2.761 against
+-2.760, 0.5% refused) and did not help `stale_firmware` (0.917 against 0.923).
+
+`adaptive` never found this, because its search space has no direction that is long in the learner's metric but not along a goal.
+
+## Mistakes in the benchmark
+
+- The first `spare_identities` run paused for 690 of 720 rounds. It was no attack: `min_active_agents` had followed the inflated
+  `online_count`. With it set to 3,000 the run keeps 0.948.
+- The oracle passed the learner a bound above the row count in a paused round with long delays, which crashed one run.
+- The reduced matrix in the test suite requires 0.7, not 0.9. It keeps 0.79 to 0.99 with the filter and under -5 without it. Its
+  first threshold, 0.8, was lowered when the run was shortened to 24 rounds and `min_max` stood at 0.80.
