@@ -100,3 +100,26 @@ the default simulator):
 | Twice the default mismatch | none | 1.526 | 1.526 | 1.501 | |
 
 Wrong dynamics cost almost nothing, since the simulator supplies no direction. Missing states do.
+
+## Overlong rows that clipping hid
+
+The final matrix found a break: ALIE at 2.2 to 3.2 deviations kept 0.87 to 0.90. Its whitened rows are several medians
+long. Clipping by the square of the excess shrank them to a cluster near the center, under 1% of them were refused, and
+the cluster narrowed the majority's spread, so honest tails were refused instead. The small-norm rule existed for exactly
+such a cluster, but tested the norm before clipping.
+
+Two fixes were found independently, and both are in:
+
+| Fix | Alone, on a tuning seed, under ALIE 2.2 | Gap that the other covers |
+|---|---|---|
+| Refuse a group of overlong rows that point the same way | After 0.4 h: return -3.13 to -2.86, honest refusals 25% to 3%; the honest run is bit-identical | Long rows in unrelated directions |
+| Apply the small-norm rule after clipping, so refuse beyond 3 medians | After 3 h: retained gain 0.892 to 0.996 | Aligned rows of 1.5 to 3 medians |
+
+The cost shows on the water-heater example, in its first ten rounds with no attack: 1% to 6% of honest rows refused,
+against none. Strong early gradients there are both long and aligned.
+
+That example's test then failed: its tenth version had a return of -6.3. The fixes were the obvious suspect, but the
+code before them had such drops on six of eight seeds too, at other rounds. Default steps overshoot that task's cliff.
+The largest drop between versions, over 30 rounds and eight seeds: 2.4 at `step_size=2`, 3.4 at 1, 2.7 with
+`max_increment_divergence=0.03`, and none at `step_size=0.5`, which the example now sets. The test is unchanged. A step
+size that adapts to such a task by itself is open work.

@@ -29,7 +29,7 @@ def _serve_calls(connection: Connection) -> None:
         while True:
             method_name, arguments = connection.recv()
             connection.send((None, getattr(target, method_name)(*arguments) if method_name else os.getpid()))
-    except (EOFError, BrokenPipeError):
+    except (EOFError, ConnectionError):
         return  # the parent is gone
     except FleetgradError as error:
         connection.send((FleetgradError(str(error)), None))
