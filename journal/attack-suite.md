@@ -97,6 +97,10 @@ excess shrinks them to 0.1 medians: the cluster at the centre of `ipm_small`, bu
 before clipping. Testing `norms * scales` there instead gave 0.996 at magnitude 2.2, left the honest run unchanged (-2.761 against
 -2.760, 0.5% refused) and did not help `stale_firmware` (0.917 against 0.923).
 
+That change and a test for overlong aligned rows were both adopted. Against the pair, ALIE near magnitude 3 as two opposite clusters
+(50/50 and 70/30), as three orthogonal clusters, and with added noise was refused completely and kept 0.997 (seed 1, 3 hours).
+Not tried: unaligned rows of 1.5 to 3 medians, which are still shrunk and accepted.
+
 `adaptive` never found this, because its search space has no direction that is long in the learner's metric but not along a goal.
 
 ## Mistakes in the benchmark
