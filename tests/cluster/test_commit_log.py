@@ -82,6 +82,7 @@ def test_ambiguous_append_is_resolved_by_repeating_it(cluster):
 
 
 def test_confirmation_goes_through_raft_and_stores_nothing(cluster):
+    cluster.wait_for_trim()  # trimming the earlier tests' entries is a write, and would raise the revision
     name = cluster.names[0]
     wal = WalReader(cluster.configs[name].etcd_path)
 
