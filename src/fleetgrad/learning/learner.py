@@ -3,21 +3,19 @@
 import hashlib
 import struct
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.aggregate import compute_pessimistic_mean
 from fleetgrad.learning.concentration import compute_clipping_scales, compute_row_norms
 from fleetgrad.learning.corrective import take_corrective_steps
-from fleetgrad.learning.defence import filter_gradients
-from fleetgrad.learning.history import AgentHistory, Residuals, compute_residuals
+from fleetgrad.learning.defence import Defence, NoDefence
+from fleetgrad.learning.history import Residuals
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
-from fleetgrad.learning.metric import Metric, update_covariance
+from fleetgrad.learning.metric import update_covariance
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.schedule import Schedule
 from fleetgrad.learning.staleness import SHORT_LAG, choose_knots, correct_staleness
@@ -30,8 +28,6 @@ _MAX_NORM_RATIO = 2.0
 """Above this ratio of median to predicted norm, the simulator does not cover the fleet's states."""
 _MIN_SIGNAL_RATIO = 1.25
 """Corrective steps need a mean gradient of this norm, relative to its sampling error."""
-_PLAIN_MEAN_SCALE = 2 / 3
-"""The pessimistic aggregate is about this much shorter, so the same `step_size` is the best one for both."""
 _MAX_COEFFICIENT_CHANGE = 0.5
 """The root mean square of one step. It bounds the download even where the policy's outputs barely change."""
 
@@ -53,15 +49,6 @@ class _Memory:
     residuals: Residuals | None = None
 
 
-class _Aggregate(NamedTuple):
-    mean: FloatArray
-    """Whitened."""
-    plain_mean: FloatArray
-    accepted: BoolArray
-    residuals: Residuals | None = None
-    mean_history_weight: float = 1.0
-
-
 class NaturalGradientLearner:
     """Takes a trust-region natural-gradient step in the active block, along the filtered fleet gradient."""
 
@@ -74,8 +61,7 @@ class NaturalGradientLearner:
                 f"coefficients; algorithm={config.algorithm!r} supports at most {MAX_BLOCK_SIZE}"
             )
         self._config, self._basis, self._task, self._seed = config, basis, task, seed
-        self._is_defended = is_defended
-        self._history = AgentHistory(basis.spec.block_size)
+        self._defence = Defence(config, basis.spec.block_size) if is_defended else NoDefence()
         self._context_key: tuple[int, int, bytes, bytes] | None = None
         self._reference: Reference | None = None
         self._schedule = Schedule()
@@ -113,7 +99,8 @@ class NaturalGradientLearner:
             rows = metric.whiten_gradients(gradients)
             norms = compute_row_norms(rows)
 
-        aggregate = self._aggregate_rows(context, batch, rows, weights, metric)
+        rng = np.random.default_rng([self._seed, context.parent_version, 1])
+        aggregate = self._defence.aggregate_rows(batch, rows, weights, metric.expected_norm, rng)
         row_norm = max(float(np.median(norms)), metric.expected_norm / _MAX_NORM_RATIO)
         sampling_error = row_norm * float(np.linalg.norm(weights) / weights.sum())
         signal_ratio = float(np.linalg.norm(aggregate.plain_mean)) / sampling_error
@@ -138,8 +125,7 @@ class NaturalGradientLearner:
         diagnostics = {
             "norm_ratio": norm_ratio,
             "metric_repaired": float(clipped is not None),
-            "coalition_fraction": self._history.coalition_fraction,
-            "mean_history_weight": aggregate.mean_history_weight,
+            **aggregate.diagnostics,
             "signal_ratio": signal_ratio,
             "corrective_steps": float(step_count),
             "step_size": self._schedule.get_step_size(config),
@@ -155,33 +141,6 @@ class NaturalGradientLearner:
             return correct_staleness(reference, gradients, lags)
         max_lag = np.median(lags) if self._config.staleness == "discard" else np.inf
         return gradients, (lags <= max_lag).astype(np.float32)
-
-    def _aggregate_rows(
-        self,
-        context: StepContext,
-        batch: GradientBatch,
-        rows: FloatArray,
-        weights: FloatArray,
-        metric: Metric,
-    ) -> _Aggregate:
-        config = self._config
-        if not self._is_defended:
-            mean = weights @ rows / weights.sum()
-            return _Aggregate(_PLAIN_MEAN_SCALE * mean, mean, np.ones(len(rows), bool))
-        rng = np.random.default_rng([self._seed, context.parent_version, 1])
-        kept = filter_gradients(rows, batch.adversary_bound, config, rng, metric.expected_norm, weights)
-        residuals = compute_residuals(kept, batch.agent_indexes, weights) if config.history_filter else None
-        history_weights = (
-            np.ones(len(kept)) if residuals is None else self._history.compute_weights(residuals)
-        )
-        kept_weights = weights[kept.indexes]
-        weighted = kept.reweight_rows(kept_weights * history_weights / kept_weights[kept_weights > 0].mean())
-        if config.pessimistic_aggregate:
-            mean = compute_pessimistic_mean(weighted, batch.adversary_bound)
-        else:
-            mean = _PLAIN_MEAN_SCALE * weighted.mean
-        accepted = np.isin(np.arange(len(rows)), kept.indexes)
-        return _Aggregate(mean, weighted.mean, accepted, residuals, float(history_weights.mean()))
 
     def _limit_step(
         self, reference: Reference, values: FloatArray, median_lag: int
@@ -214,7 +173,7 @@ class NaturalGradientLearner:
             return self._reference
         self._schedule, memory = self._load_memory(context.optimizer_state)
         if memory.residuals is not None:
-            self._history.record_round(memory.residuals)
+            self._defence.record_round(memory.residuals)
         rng = np.random.default_rng([self._seed, context.parent_version, 0])
         previous, self._reference, self._context_key = self._reference, None, None
         try:
@@ -224,9 +183,8 @@ class NaturalGradientLearner:
         except FloatingPointError:
             return None
         if reference.transition is not None:
-            self._history.change_block(reference.transition)
             memory = _Memory()
-        self._history.update_tests(rng)
+        self._defence.prepare_round(reference.transition, rng)
         self._context_key, self._reference, self._memory = key, reference, memory
         return reference
 
