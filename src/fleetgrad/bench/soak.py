@@ -47,7 +47,7 @@ def _sample_resources(cluster: LocalCluster, rounds: RoundGenerator, phase: str)
         "phase": phase,
         "version": rounds.state.version,
         "memory_mb": max(sum(processes.values()) for processes in memory),
-        "etcd_memory_mb": max(processes["etcd"] for processes in memory),
+        "process_memory_mb": {name: max(processes[name] for processes in memory) for name in memory[0]},
         "etcd_database_mb": max(_measure_megabytes(c.etcd_path / "member" / "snap") for c in configs),
         "etcd_directory_mb": max(_measure_megabytes(c.etcd_path) for c in configs),
         "archive_mb": max(c.archive_path.stat().st_size / _MEGABYTE for c in configs),
