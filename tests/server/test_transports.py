@@ -136,3 +136,20 @@ def test_udp_replies_to_the_sender_and_keeps_an_oversized_datagram_oversized():
                     assert await loop.sock_recv(client, 100) == expected_reply + b" 127.0.0.1 False"
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("listen_host", ["0.0.0.0", "::"])
+def test_udp_reply_leaves_from_the_address_that_the_request_reached(listen_host):
+    async def run_test():
+        port, loop = find_free_port(socket.SOCK_DGRAM), asyncio.get_running_loop()
+        async with run_in_background(serve_udp(listen_host, port, lambda data, _, send, __: send([data]))):
+            await asyncio.sleep(0)  # the server binds in its first step
+            with socket.socket(type=socket.SOCK_DGRAM) as client:
+                client.bind((HOST, 0))
+                client.setblocking(False)
+                for host in ("127.0.0.2", HOST, "127.0.0.3"):
+                    client.sendto(b"request", (host, port))
+                    reply = await asyncio.wait_for(loop.sock_recvfrom(client, 100), 60)
+                    assert reply == (b"request", (host, port))
+
+    asyncio.run(run_test())
