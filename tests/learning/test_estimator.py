@@ -13,7 +13,7 @@ from fleetgrad.learning.advantages import (
     compute_discounted_sums,
     compute_return_residuals,
 )
-from fleetgrad.learning.estimator import compute_full_gradient
+from fleetgrad.learning.estimator import compute_full_gradient, estimate_full_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
 from fleetgrad.policy.weights import convert_to_tensors
@@ -78,6 +78,24 @@ def test_recorded_episodes_give_the_same_gradient_as_cached_activations():
     ]
     assert np.abs(gradients[0]).max() > 0.1
     np.testing.assert_allclose(*gradients, atol=1e-4)
+
+
+@pytest.mark.parametrize("environment_name", ["buildings", "CartPole-v1"])
+def test_members_with_different_parameters_get_the_gradients_of_their_own(environment_name):
+    task = create_task(EnvironmentConfig(name=environment_name))
+    basis = create_basis(PolicyConfig(hidden_sizes=(16, 16), block_count=4), task)
+    first = basis.initial_parameters
+    second = first + np.random.default_rng(0).normal(0, 0.3, first.shape).astype(np.float32)
+
+    def estimate_gradients(parameters):
+        rng = np.random.default_rng(1)
+        options = {"episode_count": 4, "discount": 1.0}
+        return list(estimate_full_gradients(basis.spec, parameters, task, range(4), rng, **options))
+
+    of_first, of_second = estimate_gradients(first), estimate_gradients(second)
+    expected = [of_first[0], of_second[1], of_second[2], of_first[3]]
+    np.testing.assert_allclose(estimate_gradients([first, second, second, first]), expected, atol=2e-3)
+    assert not np.allclose(of_first[1], of_second[1], atol=0.1)
 
 
 def test_default_policy_has_200000_parameters_and_the_tasks_exploration():

@@ -7,13 +7,18 @@ import numpy as np
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.envs.task import Population, Task
 from fleetgrad.learning.advantages import compute_advantages
-from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
+from fleetgrad.learning.trajectories import (
+    MemberParameters,
+    Trajectories,
+    collect_trajectories,
+    list_member_parameters,
+)
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.policy.spec import PolicySpec
 
-_MAX_BATCH_ACTIVATIONS = 2**22
+_MAX_BATCH_ACTIVATIONS = 6_000_000
 """Bounds the float32 activations that one batch of episodes keeps for the backward pass."""
 
 
@@ -41,7 +46,7 @@ def compute_weighted_score(
 
 def estimate_full_gradients(
     spec: PolicySpec,
-    parameters: FloatArray,
+    parameters: MemberParameters,
     task: Task,
     member_indexes: IntArray | Sequence[int],
     rng: np.random.Generator,
@@ -53,19 +58,26 @@ def estimate_full_gradients(
     """Run the members' episodes in batches, and yield each member's gradient from its own episodes only."""
     activations_per_member = episode_count * task.horizon * sum(size for _, size in spec.layer_shapes)
     batch_size = max(1, _MAX_BATCH_ACTIVATIONS // activations_per_member)
+    member_parameters = list_member_parameters(parameters, len(member_indexes))
     for start in range(0, len(member_indexes), batch_size):
-        members = member_indexes[start : start + batch_size]
+        members = slice(start, start + batch_size)
         trajectories = collect_trajectories(
-            spec, parameters, task, members, rng, episode_count=episode_count, population=population
+            spec,
+            member_parameters[members],
+            task,
+            member_indexes[members],
+            rng,
+            episode_count=episode_count,
+            population=population,
         )
-        for index in range(len(members)):
+        for index, own_parameters in enumerate(member_parameters[members]):
             episodes = trajectories.select_episodes(slice(index * episode_count, (index + 1) * episode_count))
-            yield compute_full_gradient(spec, parameters, episodes, discount=discount)
+            yield compute_full_gradient(spec, own_parameters, episodes, discount=discount)
 
 
 def estimate_block_gradients(
     basis: BlockBasis,
-    parameters: FloatArray,
+    parameters: MemberParameters,
     task: Task,
     member_indexes: IntArray | Sequence[int],
     block_indexes: Sequence[Sequence[int]],

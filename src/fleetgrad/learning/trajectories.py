@@ -1,7 +1,9 @@
 """Episodes under the exploring policy. Runs on controllers, so it imports only NumPy."""
 
+import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import TypeAlias
 
 import numpy as np
 
@@ -10,6 +12,9 @@ from fleetgrad.envs.task import EpisodeBatch, Population, Task
 from fleetgrad.policy.heads import SampleArray, create_head
 from fleetgrad.policy.network import compute_activations, split_layers
 from fleetgrad.policy.spec import PolicySpec
+
+MemberParameters: TypeAlias = FloatArray | Sequence[FloatArray]
+"""One parameter vector for all members, or one per member. Members have equal numbers of rows."""
 
 
 @dataclass(frozen=True)
@@ -23,7 +28,10 @@ class Trajectories:
     active: BoolArray
     """False in the padding after the end of an episode."""
     activations: tuple[FloatArray, ...] = ()
-    """The output of each layer under the sampling parameters. If empty, it is computed when needed."""
+    """The output of each layer under the sampling parameters, undefined in the padding.
+
+    If empty, it is computed when needed.
+    """
 
     def select_episodes(self, episodes: slice) -> "Trajectories":
         return Trajectories(
@@ -41,7 +49,7 @@ class Trajectories:
 
 def collect_trajectories(
     spec: PolicySpec,
-    parameters: FloatArray,
+    parameters: MemberParameters,
     task: Task,
     member_indexes: IntArray | Sequence[int],
     rng: np.random.Generator,
@@ -55,32 +63,59 @@ def collect_trajectories(
     return run_episodes(spec, parameters, batch, task.horizon, rng)
 
 
+def list_member_parameters(parameters: MemberParameters, member_count: int) -> Sequence[FloatArray]:
+    return [parameters] * member_count if isinstance(parameters, np.ndarray) else parameters
+
+
+def _group_rows(
+    spec: PolicySpec, parameters: MemberParameters, row_count: int
+) -> list[tuple[list[FloatArray], slice]]:
+    """Return the layers and the rows of each run of members that share one parameter array."""
+    member_parameters = list_member_parameters(parameters, 1)
+    groups, start = [], 0
+    for _, run in itertools.groupby(member_parameters, key=id):
+        arrays = list(run)
+        stop = start + len(arrays) * row_count // len(member_parameters)
+        groups.append((split_layers(spec, arrays[0]), slice(start, stop)))
+        start = stop
+    return groups
+
+
 def run_episodes(
-    spec: PolicySpec, parameters: FloatArray, batch: EpisodeBatch, horizon: int, rng: np.random.Generator
+    spec: PolicySpec,
+    parameters: MemberParameters,
+    batch: EpisodeBatch,
+    horizon: int,
+    rng: np.random.Generator,
 ) -> Trajectories:
     """Run `batch` to its end. The noise of a (row, step) depends only on `rng`, not on `parameters`."""
     head = create_head(spec)
-    layers = split_layers(spec, parameters)
     observations = batch.get_observations()
+    groups = _group_rows(spec, parameters, len(observations))
     shape = (len(observations), horizon)
-    sizes = (spec.observation_size, *spec.hidden_sizes, spec.action_size)
-    activations = [np.zeros((*shape, size), np.float32) for size in sizes]
+    activations = [
+        np.zeros((*shape, spec.observation_size), np.float32),
+        *(np.empty((*shape, size), np.float32) for size in spec.hidden_sizes),
+        np.zeros((*shape, spec.action_size), np.float32),
+    ]
     is_discrete = spec.action_kind == "discrete"
     samples: SampleArray = np.zeros(shape, np.int64) if is_discrete else np.zeros_like(activations[-1])
     rewards = np.zeros(shape, np.float32)
     active = np.zeros(shape, bool)
-    rows: slice | IntArray = slice(None)
+    finished = np.zeros(len(observations), bool)
     for step in range(horizon):
-        step_activations = compute_activations(layers, observations[rows])
-        for history, values in zip(activations, step_activations, strict=True):
-            history[rows, step] = values
+        active[:, step] = ~finished
+        is_any_finished = finished.any()
+        for layers, span in groups:
+            rows = span.start + np.flatnonzero(~finished[span]) if is_any_finished else span
+            for history, values in zip(
+                activations, compute_activations(layers, observations[rows]), strict=True
+            ):
+                history[rows, step] = values
         samples[:, step] = head.draw_samples(activations[-1][:, step], rng)
-        active[rows, step] = True
         rewards[:, step], finished = batch.step(head.convert_to_actions(samples[:, step]))
         if finished.all():
             break
-        if finished.any():
-            rows = np.flatnonzero(~finished)
         observations = batch.get_observations()
     steps = np.s_[:, : step + 1]
     return Trajectories(

@@ -11,6 +11,8 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.spec import PolicySpec
 
+_TILE_VALUE_COUNT = 2**15
+
 
 def split_layers(spec: PolicySpec, parameters: FloatArray) -> list[FloatArray]:
     """Return a view of each layer's matrix."""
@@ -40,10 +42,18 @@ def backpropagate(
     deltas = [output_gradients.astype(np.float32, copy=False)]
     for layer_index in range(len(layers) - 1, 0, -1):
         delta = np.dot(deltas[0], layers[layer_index][:-1].T)
-        slopes = np.square(inputs[layer_index])
-        delta *= np.subtract(1, slopes, out=slopes)
+        _multiply_by_tanh_slopes(delta, inputs[layer_index])
         deltas.insert(0, delta)
     return deltas
+
+
+def _multiply_by_tanh_slopes(values: FloatArray, tanh_outputs: FloatArray) -> None:
+    """Multiply `values` by 1 - `tanh_outputs`^2, in tiles whose slopes stay in the L2 cache."""
+    tile_row_count = max(_TILE_VALUE_COUNT // values.shape[1], 1)
+    for start in range(0, len(values), tile_row_count):
+        rows = slice(start, start + tile_row_count)
+        slopes = np.square(tanh_outputs[rows])
+        values[rows] *= np.subtract(1, slopes, out=slopes)
 
 
 def compute_parameter_gradient(

@@ -11,6 +11,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.factory import create_task
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis
@@ -68,21 +69,22 @@ class Trainer:
     def compute_gradients(
         self, jobs: Sequence[GradientJob], policies: Sequence[Coefficients], rng: np.random.Generator
     ) -> None:
-        """Fill in each job from its own building, in one batch per policy version and attack."""
-        groups: defaultdict[tuple[Coefficients, int | None], list[GradientJob]] = defaultdict(list)
+        """Fill in each job from its own building. All jobs on the same task run in lockstep."""
+        groups: defaultdict[int, list[tuple[GradientJob, Task, FloatArray]]] = defaultdict(list)
         for job, coefficients in zip(jobs, policies, strict=True):
-            groups[coefficients, self._get_attack_index(job.member_index)].append(job)
-        for (coefficients, attack_index), group in groups.items():
             task, parameters = self.task, self._get_parameters(coefficients)
-            if attack_index is not None:
+            if (attack_index := self._get_attack_index(job.member_index)) is not None:
                 task = self._attack_tasks[attack_index]
                 parameters = self._attacks[attack_index].alter_parameters(
-                    self.basis, parameters, group[0].base_version
+                    self.basis, parameters, job.base_version
                 )
+            groups[id(task)].append((job, task, parameters))
+        for entries in groups.values():
+            group, tasks, member_parameters = zip(*entries, strict=True)
             gradients = estimate_block_gradients(
                 self.basis,
-                parameters,
-                task,
+                member_parameters,
+                tasks[0],
                 np.array([job.member_index for job in group]),
                 [job.block_indexes for job in group],
                 rng,
