@@ -7,7 +7,6 @@ import hashlib
 import heapq
 import itertools
 import math
-import random
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -26,6 +25,7 @@ from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
 from fleetgrad.simulation.links import DelaySampler, create_link_model, sample_no_delay
 from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
+from fleetgrad.simulation.streams import create_member_random
 
 _SLOW_LINK_SECONDS = 200.0
 _NAME_PREFIX = "simulated-"
@@ -99,12 +99,14 @@ class Shard(AgentListener):
         self._listener = listener or AgentListener()
         self._statistics = FleetStatistics()
         self._link_model = create_link_model(trainer.scenario.fleet)
+        labels = trainer.task.get_member_labels("fleet", np.array(member_indexes, np.int64))
+        self._labels = dict(zip(member_indexes, labels, strict=True))
         self._members: dict[int, Member] = {}
         self._events: list[Event] = []
         self._event_numbers = itertools.count()
         availability = create_availability_model(trainer.scenario.fleet)
         for index in member_indexes:
-            rng = self._create_random("availability", index)
+            rng = create_member_random(trainer.scenario.seed, "availability", index)
             if index < trainer.scenario.fleet.adversary_count:
                 sessions = iter([(0.0, math.inf)])
             else:
@@ -121,21 +123,36 @@ class Shard(AgentListener):
         On a live clock they all happen now. In virtual time each has its own time, so an honest member that
         waits for a gradient sits out until `submit_job`, which may then put its submission in the past.
         """
-        events = self._events
-        while events and events[0][0] <= end_time:
-            event = heapq.heappop(events)
-            time, _, handle, member, argument = event
-            if member is not None and member.deferred_events is not None:
-                member.deferred_events.append(event)
-                continue
-            job_count = len(self.pending_jobs)
-            handle(member, argument, end_time if is_live else time)
-            if (
-                member is not None
-                and not (is_live or member.is_adversary)
-                and len(self.pending_jobs) > job_count
-            ):
-                member.deferred_events = []
+        while self.next_event_time <= end_time:
+            event = heapq.heappop(self._events)
+            self._handle_event(event, end_time if is_live else event[0], is_live)
+
+    def run_ahead(self, end_time: float) -> None:
+        """In virtual time, process the events up to `end_time` that cannot depend on the coordinator.
+
+        A gateway only answers requests, so an honest member can go on until its next request arrives there.
+        """
+        blocked_members: set[Member | None] = set()
+        blocked_events = []
+        while self.next_event_time <= end_time:
+            time, _, handle, member, _ = event = heapq.heappop(self._events)
+            if handle is self._transmit or member in blocked_members or (member and member.is_adversary):
+                blocked_members.add(member)
+                blocked_events.append(event)
+            else:
+                self._handle_event(event, time, is_live=False)
+        for event in blocked_events:
+            heapq.heappush(self._events, event)
+
+    def _handle_event(self, event: Event, now: float, is_live: bool) -> None:
+        _, _, handle, member, argument = event
+        if member is not None and member.deferred_events is not None:
+            member.deferred_events.append(event)
+            return
+        job_count = len(self.pending_jobs)
+        handle(member, argument, now)
+        if member is not None and not (is_live or member.is_adversary) and len(self.pending_jobs) > job_count:
+            member.deferred_events = []
 
     def take_jobs(self) -> list[PendingJob]:
         jobs, self.pending_jobs = self.pending_jobs, []
@@ -185,9 +202,6 @@ class Shard(AgentListener):
         for group in self._members[int(name.removeprefix(_NAME_PREFIX))].groups:
             self._statistics.outcome_counts[group, outcome.code.name.lower()] += 1
 
-    def _create_random(self, purpose: str, member_index: int) -> random.Random:
-        return random.Random(f"{self.trainer.scenario.seed} {purpose} {member_index}")
-
     def _schedule(
         self, time: float, handle: Callable[..., None], member: Member | None, argument: Any
     ) -> None:
@@ -199,7 +213,7 @@ class Shard(AgentListener):
             self._schedule(session[0], self._connect, self._members.get(index), (index, session[1], sessions))
 
     def _create_member(self, index: int, now: float) -> Member:
-        trainer, provisioning = self.trainer, self._provisioning
+        trainer, provisioning, seed = self.trainer, self._provisioning, self.trainer.scenario.seed
         identity = Identity(
             format_member_name(index),
             provisioning.derive_private_key(index),
@@ -215,12 +229,12 @@ class Shard(AgentListener):
             byte_budget=2**40 if is_adversary else trainer.scenario.fleet.byte_budget,
             overhead=provisioning.overhead,
             compute_seconds=provisioning.compute_seconds,
-            rng=self._create_random("agent", index),
+            rng=create_member_random(seed, "agent", index),
         )
         if is_adversary:
             return Member(index, agent, sample_no_delay, is_adversary, ["adversary"])
-        sample_delays = self._link_model.create_link(index, self._create_random("link", index))
-        groups = ["honest", *trainer.task.get_member_labels("fleet", np.array([index]))]
+        sample_delays = self._link_model.create_link(index, create_member_random(seed, "link", index))
+        groups = ["honest", self._labels[index]]
         if max(sample_delays(now) + sample_delays(now), default=0) >= _SLOW_LINK_SECONDS:
             groups.append("slow_link")
         return Member(index, agent, sample_delays, is_adversary, groups)
