@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
+from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device
@@ -70,6 +71,10 @@ class AdminClient:
         if not self.replicas:
             raise InputError(f"replica_name={replica_name!r} is not a replica of {directory}")
         self.send_request = AdminTransport(config, self.replicas, timeout_seconds).send_request
+
+    def list_agent_addresses(self) -> tuple[ReplicaAddress, ...]:
+        """Return the replicas' addresses as an agent's `Identity` holds them."""
+        return tuple(ReplicaAddress(r.host, r.agent_udp_port, r.agent_http_port) for r in self.replicas)
 
     def _create_write_id(self, after_index: int | None = None) -> api.WriteId:
         return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_head_index())

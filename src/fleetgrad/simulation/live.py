@@ -11,8 +11,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.agent.channel import HTTP_IPV4_OVERHEAD, UDP_IPV4_OVERHEAD
-from fleetgrad.agent.identity import ReplicaAddress
-from fleetgrad.config.replica import load_endpoints
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
 from fleetgrad.coordinator.state import choose_window_rounds
@@ -52,12 +50,11 @@ def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
     return trainer
 
 
-def create_provisioning(scenario: Scenario, cluster_directory: Path) -> Provisioning:
-    endpoints = load_endpoints(cluster_directory)
+def create_provisioning(scenario: Scenario, client: AdminClient) -> Provisioning:
     return Provisioning(
         secret=os.urandom(KEY_SIZE),  # the keys of a run are of no use to anyone afterwards
-        server_public_key=bytes.fromhex(endpoints.server_public_key),
-        replicas=tuple(ReplicaAddress(r.host, r.udp_port, r.http_port) for r in endpoints.replicas),
+        server_public_key=client.get_server_key().public_key,
+        replicas=client.list_agent_addresses(),
         overhead=UDP_IPV4_OVERHEAD if scenario.fleet.transport == "udp" else HTTP_IPV4_OVERHEAD,
         compute_seconds=_COMPUTE_SECONDS * scenario.coordinator.time_scale,
     )
@@ -120,7 +117,7 @@ def run_live_fleet(
     client = AdminClient(cluster_directory)
     trainer = _adopt_cluster_job(scenario, client)
     scenario, basis = trainer.scenario, trainer.basis
-    provisioning = create_provisioning(scenario, cluster_directory)
+    provisioning = create_provisioning(scenario, client)
     member_indexes = range(machine_index, scenario.fleet.enrolled_count, machine_count)
     worker_count = worker_count or _choose_worker_count(scenario, machine_count)
     argument_lists = [

@@ -17,6 +17,7 @@ from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
 from fleetgrad.config.replica import format_url
 from fleetgrad.protocol.codec import DecodeError, split_datagrams
 from fleetgrad.protocol.envelope import read_own_nonce, read_request_nonce
+from fleetgrad.server.gateway.http import EXCHANGE_PATH
 
 _SOCKETS_PER_REPLICA = 8  # several source ports, so that the kernel spreads the agents over gateway workers
 _RECEIVE_BUFFER_BYTES = 2**22
@@ -54,7 +55,7 @@ class _HttpTransport:
         self.tasks: set[asyncio.Task[None]] = set()
         self._session = session
         self._urls = [
-            format_url(replica.host, replica.http_port, "http") + "/v1/exchange" for replica in replicas
+            format_url(replica.host, replica.http_port, "http") + EXCHANGE_PATH for replica in replicas
         ]
 
     def send(self, agent_name: str, transmission: Transmission, receive: Receive) -> None:

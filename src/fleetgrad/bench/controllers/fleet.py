@@ -62,9 +62,7 @@ class AgentLog(AgentListener):
 class SmallFleet:
     def __init__(self, cluster_directory: Path, state_directory: Path) -> None:
         self.client = AdminClient(cluster_directory)
-        self.replicas = tuple(
-            ReplicaAddress(r.host, r.agent_udp_port, r.agent_http_port) for r in self.client.replicas
-        )
+        self.replicas = self.client.list_agent_addresses()
         self.logs: dict[str, AgentLog] = {}
         self._state_directory = state_directory
         self._server_public_key = self.client.get_server_key().public_key

@@ -126,10 +126,8 @@ def measure_load(
             command_prefixes=prefixes,
         ) as cluster,
     ):
-        client, provisioning = (
-            AdminClient(cluster.layout.directory),
-            create_provisioning(scenario, cluster.layout.directory),
-        )
+        client = AdminClient(cluster.layout.directory)
+        provisioning = create_provisioning(scenario, client)
         argument_lists = [
             (scenario, provisioning, member_indexes[i::generator_count]) for i in range(generator_count)
         ]
