@@ -1,0 +1,1 @@
+"""The synthetic round and the reference filter of the aggregate benchmark."""
