@@ -38,3 +38,16 @@ def test_new_pair_of_versions_encodes_only_the_blocks_with_a_new_difference(read
 
 def test_versions_of_different_checkpoints_share_their_unchanged_blocks(reader):
     assert reader.get_coefficients(33).get_block(1) is reader.get_coefficients(49).get_block(1)
+
+
+def test_old_fetches_do_not_evict_the_updates_of_online_agents():
+    coordinator = Coordinator()
+    coordinator.commit_versions(600)
+    source, fetches = UpdateSource(coordinator.archive), [Fetch(0), Fetch(599), Fetch(400, 600), Fetch(2**60)]
+    parts = [source.list_parts(fetch)[0] for fetch in fetches]
+    for version in range(1, 300):
+        for fetch in (Fetch(version), Fetch(version, version + 290)):
+            assert not source.is_routine(fetch)
+            source.list_parts(fetch)
+    assert all(map(source.is_routine, fetches))
+    assert all(source.list_parts(fetch)[0] is part for fetch, part in zip(fetches, parts, strict=True))

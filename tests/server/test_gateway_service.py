@@ -1,12 +1,15 @@
 import asyncio
 import contextlib
+import time
 
 import pytest
 
 from fleetgrad.coordinator.gateway import Gateway
-from fleetgrad.protocol.messages import Fetch, OutcomeCode, RefusalReason
+from fleetgrad.coordinator.updates import UpdateSource
+from fleetgrad.protocol.messages import Fetch, OutcomeCode, Query, RefusalReason
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.service import GatewayService
+from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 from tests.coordinator.harness import SERVER_PRIVATE_KEY, Coordinator
 from tests.server.harness import await_condition, run_in_background
@@ -29,13 +32,19 @@ class Worker:
         self.coordinator = Coordinator(path=path)
         self.client = self.coordinator.clients[0]
         self.log = ManualLog()
+        self.replies = []
+        """To all requests, in the order of their sending."""
         self.follower = ArchiveFollower(path)
         self.service = GatewayService(self.follower, self.log, SERVER_PRIVATE_KEY)
 
     def send_request(self, **fields):
-        replies = []
-        datagram = self.client.seal(self.client.encode(**fields))
-        self.service.receive_datagram(datagram, "host", lambda d: replies.extend(self.client.open(d)), True)
+        replies, client = [], self.client
+
+        def record_replies(datagrams):
+            replies.extend(client.open(datagrams))
+            self.replies += client.open(datagrams)
+
+        self.service.receive_datagram(client.seal(client.encode(**fields)), "host", record_replies, True)
         return replies
 
     async def confirm_head(self):
@@ -120,4 +129,65 @@ def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
         assert (failed_replies, replies[0].part.target_version) == ([], 0)
 
     monkeypatch.setattr(Gateway, "answer", answer_with_defect)
+    asyncio.run(run_test())
+
+
+def delay_old_fetches(monkeypatch, seconds):
+    list_parts = UpdateSource.list_parts
+
+    def list_parts_slowly(source, fetch):
+        time.sleep(seconds if fetch.target_version else 0)
+        return list_parts(source, fetch)
+
+    monkeypatch.setattr(UpdateSource, "list_parts", list_parts_slowly)
+
+
+def test_honest_requests_pass_a_backlog_of_expensive_fetches(worker, monkeypatch):
+    async def run_test():
+        worker.coordinator.commit_versions(5)
+        flooder, downloader, follower = worker.coordinator.clients[:3]
+        requests = [(flooder, Fetch(1, 3))] * 20 + [(downloader, Fetch(1, 4)), (follower, Fetch(4))]
+        for client, fetch in requests:
+            worker.client = client
+            worker.send_request(fetch=fetch)
+        async with worker.run_service():
+            await worker.confirm_head()
+            await await_condition(lambda: len(worker.replies) == len(requests))
+        assert [reply.part.target_version for reply in worker.replies[:3]] == [5, 3, 4]
+
+    delay_old_fetches(monkeypatch, 0.003)
+    asyncio.run(run_test())
+
+
+def test_device_with_expensive_queries_loses_its_priority(worker, monkeypatch):
+    async def run_test():
+        for _ in range(20):
+            worker.send_request(queries=(Query(1, bytes(8)),))
+        worker.client = worker.coordinator.clients[1]
+        worker.send_request()
+        async with worker.run_service():
+            await worker.confirm_head()
+            await await_condition(lambda: len(worker.replies) == 21)
+        assert [len(reply.outcomes) for reply in worker.replies].index(0) <= 6
+
+    monkeypatch.setattr(Archive, "find_decision", lambda *_: time.sleep(0.003))
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("reason", [RefusalReason.OVERLOADED, RefusalReason.NO_QUORUM])
+def test_backlog_is_refused_after_its_timeout_or_without_a_majority(worker, monkeypatch, reason):
+    async def run_test():
+        worker.coordinator.commit_versions(5)
+        for _ in range(60):
+            worker.send_request(fetch=Fetch(1, 3))
+        async with worker.run_service():
+            await worker.confirm_head()
+            if reason == RefusalReason.NO_QUORUM:
+                (await worker.log.confirmations.get()).set_exception(NoQuorumError())
+            await await_condition(lambda: len(worker.replies) == 60)
+        assert worker.replies[-1].reason == reason
+
+    if reason == RefusalReason.OVERLOADED:
+        monkeypatch.setattr("fleetgrad.server.gateway.service.MAX_QUEUE_SECONDS", 0.1)
+    delay_old_fetches(monkeypatch, 0.03)
     asyncio.run(run_test())

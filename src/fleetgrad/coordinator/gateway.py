@@ -158,6 +158,11 @@ class Gateway:
         for exchange in batch:
             self._refuse(exchange, reason)
 
+    def is_routine(self, exchange: Exchange) -> bool:
+        """Return False if the answer may have to rebuild old versions, which takes milliseconds."""
+        fetch = exchange.request.fetch
+        return fetch is None or self._updates.is_routine(fetch)
+
     def answer(self, batch: list[Exchange], now: float) -> None:
         for exchange in batch:
             self._answer(exchange, now)
@@ -225,7 +230,12 @@ class Gateway:
     def _send_reply(self, exchange: Exchange, reply: Reply) -> None:
         fetch = exchange.request.fetch
         plaintexts = []
-        if fetch is None or exchange.session.is_revoked:
+        if (
+            fetch is None
+            or exchange.session.is_revoked
+            # An update is not built for an address that could not get the reply even without a part.
+            or not (exchange.is_address_validated or _may_send(exchange, encode_reply(reply)))
+        ):
             plaintexts.append(encode_reply(reply))
         else:
             for reply.part in self._updates.list_parts(fetch)[: None if exchange.is_address_validated else 1]:

@@ -26,6 +26,7 @@ class Session:
         "is_revoked",
         "keys",
         "next_refusal_time",
+        "virtual_time",
     )
 
     def __init__(self, agent_id: int, record: AgentRecord, keys: SessionKeys) -> None:
@@ -36,6 +37,8 @@ class Session:
         self.highest_counter = 0
         self.next_refusal_time = float("-inf")
         """Replayed and rate-limited requests are dropped in silence until then."""
+        self.virtual_time = float("-inf")
+        """When the agent's share of the worker will have paid for its answers. The caller maintains it."""
         self._counter_bitmap = 0
         self._tokens = BURST_TOKENS
         self._refill_time = float("-inf")

@@ -8,7 +8,8 @@ from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
 
-_CACHED_UPDATE_COUNT = 256
+_RECENT_VERSION_COUNT = 256
+_CACHED_UPDATE_COUNT = 128
 _CACHED_BLOCK_COUNT = 16_384
 
 
@@ -17,6 +18,8 @@ class UpdateSource:
 
     def __init__(self, committed: CommittedState) -> None:
         self._committed = committed
+        self._get_routine_coefficients = lru_cache(_RECENT_VERSION_COUNT + 1)(committed.get_coefficients)
+        self._get_routine_parts = lru_cache(_RECENT_VERSION_COUNT + 1)(self._create_parts)
         self._get_parts = lru_cache(_CACHED_UPDATE_COUNT)(self._create_parts)
         self._encoded_blocks: OrderedDict[tuple[int, bytes | None, bytes | None], bytes] = OrderedDict()
 
@@ -34,8 +37,7 @@ class UpdateSource:
     def _create_parts(self, base_version: int, target_version: int) -> list[UpdatePart]:
         if base_version > target_version or not self._committed.has_version(base_version):
             base_version = 0
-        target = self._committed.get_coefficients(target_version)
-        base = self._committed.get_coefficients(base_version)
+        base, target = self._get_coefficients(base_version), self._get_coefficients(target_version)
         data = b"".join(self._encode_block_delta(i, base, target) for i in target.list_changed_blocks(base))
         chunks = [data[offset : offset + PART_SIZE] for offset in range(0, len(data), PART_SIZE)] or [b""]
         return [
@@ -43,13 +45,36 @@ class UpdateSource:
             for part_index, chunk in enumerate(chunks)
         ]
 
+    def _is_routine_version(self, version: int) -> bool:
+        return version == 0 or version > self._committed.state.version - _RECENT_VERSION_COUNT
+
+    def _get_coefficients(self, version: int) -> Coefficients:
+        if self._is_routine_version(version):
+            return self._get_routine_coefficients(version)
+        return self._committed.get_coefficients(version)
+
+    def _get_head_parts(self, base_version: int) -> list[UpdatePart]:
+        head_version = self._committed.state.version
+        if self._is_routine_version(base_version):
+            return self._get_routine_parts(base_version if base_version <= head_version else 0, head_version)
+        return self._get_parts(base_version, head_version)
+
+    def is_routine(self, fetch: Fetch) -> bool:
+        """Return whether `fetch` asks for one of the few updates to the head that online agents need.
+
+        These have caches of their own, so no choice of versions by other devices makes them expensive.
+        """
+        has_old_target = LATEST_VERSION < fetch.target_version < self._committed.state.version
+        return not has_old_target and self._is_routine_version(fetch.base_version)
+
     def list_parts(self, fetch: Fetch) -> list[UpdatePart]:
         """Return the requested parts. If there are none, return the first parts of the update to the head."""
-        head_version = self._committed.state.version
-        if LATEST_VERSION < fetch.target_version <= head_version and self._committed.has_version(
-            fetch.target_version
-        ):
-            parts = self._get_parts(fetch.base_version, fetch.target_version)
-            if fetch.first_part < len(parts):
-                return parts[fetch.first_part : fetch.first_part + fetch.part_count]
-        return self._get_parts(fetch.base_version, head_version)[: fetch.part_count]
+        head_version, target_version = self._committed.state.version, fetch.target_version
+        parts = []
+        if target_version == head_version != LATEST_VERSION:
+            parts = self._get_head_parts(fetch.base_version)
+        elif LATEST_VERSION < target_version < head_version and self._committed.has_version(target_version):
+            parts = self._get_parts(fetch.base_version, target_version)
+        if fetch.first_part < len(parts):
+            return parts[fetch.first_part : fetch.first_part + fetch.part_count]
+        return self._get_head_parts(fetch.base_version)[: fetch.part_count]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import sqlite3
 import time
 
@@ -13,6 +14,7 @@ from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
 from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.gateway.fair_queue import FairQueue, charge_device, charge_immediate_answer, is_in_debt
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, STATUS_PATH, CandidateQuery, GatewayStatus
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
@@ -25,7 +27,12 @@ IDLE_CONFIRMATION_INTERVAL_SECONDS = 0.5
 QUORUM_TIMEOUT_SECONDS = 1.5
 """Longer than an etcd election, so that a failover delays requests instead of refusing them."""
 ARCHIVE_TIMEOUT_SECONDS = 1.0
+MAX_QUEUE_SECONDS = 5.0
+"""An expensive request that has waited this long is refused as `OVERLOADED`."""
 _ANSWERS_PER_ITERATION = 256
+_QUEUE_SLICE_SECONDS = 0.002
+_QUEUE_SHARE = 0.5
+"""Of the worker's time, for the expensive requests of all devices together."""
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +44,9 @@ class GatewayService:
         self._gateway = Gateway(follower.archive, server_private_key)
         self._time_scale = follower.state.config.time_scale
         self._has_requests = asyncio.Event()
+        self._queue = FairQueue()
+        """Expensive requests whose head is confirmed. A later head is as good for them."""
+        self._has_queued_exchanges = asyncio.Event()
         self._is_confirmed = False
         self._refusal_reason: RefusalReason | None = None
         """Set after a failed confirmation. Requests are refused at once until one succeeds."""
@@ -58,6 +68,11 @@ class GatewayService:
             self._has_requests.set()
 
     async def serve_batches(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._confirm_batches())
+            tasks.create_task(self._serve_queue())
+
+    async def _confirm_batches(self) -> None:
         interval_seconds = max(
             CONFIRMATION_INTERVAL_SECONDS / max(self._time_scale, 1), MIN_CONFIRMATION_INTERVAL_SECONDS
         )
@@ -81,14 +96,34 @@ class GatewayService:
                 logger.warning("refusing every request", extra={"fields": {"reason": reason.name.lower()}})
         self._refusal_reason, self._is_confirmed = reason, reason is None
         if reason is not None:
-            self._gateway.refuse(
-                batch + self._gateway.take_unconfirmed() + self._gateway.take_waiting(), reason
-            )
+            batch += self._gateway.take_unconfirmed() + self._gateway.take_waiting()
+            self._gateway.refuse(batch + self._queue.take_expired(math.inf), reason)
             return
         for offset in range(0, len(batch), _ANSWERS_PER_ITERATION):
+            now = self._get_fleet_time()
             for exchange in batch[offset : offset + _ANSWERS_PER_ITERATION]:
-                self._answer_exchange(exchange)
+                if self._gateway.is_routine(exchange) and not is_in_debt(exchange.session, now):
+                    cpu_seconds = self._answer_exchange(exchange)
+                    charge_immediate_answer(exchange.session, cpu_seconds, now)
+                else:
+                    self._queue.add_exchange(exchange, now)
+                    self._has_queued_exchanges.set()
             await asyncio.sleep(0)  # lets the sockets and the learner's query run during a burst
+
+    async def _serve_queue(self) -> None:
+        while True:
+            await self._has_queued_exchanges.wait()
+            now, slice_seconds = self._get_fleet_time(), 0.0
+            expired = self._queue.take_expired(now - MAX_QUEUE_SECONDS * self._time_scale)
+            self._gateway.refuse(expired, RefusalReason.OVERLOADED)
+            while self._queue and slice_seconds < _QUEUE_SLICE_SECONDS:
+                exchange = self._queue.take_next()
+                cpu_seconds = self._answer_exchange(exchange)
+                charge_device(exchange.session, cpu_seconds, now)
+                slice_seconds += cpu_seconds
+            if not self._queue:
+                self._has_queued_exchanges.clear()
+            await asyncio.sleep(slice_seconds * (1 / _QUEUE_SHARE - 1))
 
     async def _synchronize_archive(self) -> RefusalReason | None:
         """Bring the archive to a head that a majority confirms, or return why that failed."""
@@ -99,16 +134,18 @@ class GatewayService:
         is_current = await self._follower.wait_for_index(head_index, ARCHIVE_TIMEOUT_SECONDS)
         return None if is_current else RefusalReason.CATCHING_UP
 
-    def _answer_exchange(self, exchange: Exchange) -> None:
-        """A request that triggers a defect must not end the worker and discard all pending submissions."""
+    def _answer_exchange(self, exchange: Exchange) -> float:
+        """Return the seconds that the answer took."""
+        start_time = time.monotonic()
         try:
-            self._gateway.answer([exchange], self._get_fleet_time())
+            self._gateway.answer([exchange], start_time * self._time_scale)
         except sqlite3.DatabaseError:
             raise
-        except Exception:
+        except Exception:  # a defect must not end the worker and discard all pending submissions
             logger.exception("cannot answer agent_index=%d", exchange.session.agent_index)
             self._gateway.counters["dropped_internal_error"] += 1
             exchange.send([])
+        return time.monotonic() - start_time
 
     def list_peer_routes(self) -> list[web.RouteDef]:
         return [web.post(CANDIDATES_PATH, self._serve_candidates), web.get(STATUS_PATH, self._serve_status)]
