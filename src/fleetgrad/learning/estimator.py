@@ -72,7 +72,7 @@ def estimate_full_gradients(
         )
         for index, own_parameters in enumerate(member_parameters[members]):
             episodes = trajectories.select_episodes(slice(index * episode_count, (index + 1) * episode_count))
-            yield compute_full_gradient(spec, own_parameters, episodes, discount=discount)
+            yield compute_full_gradient(spec, own_parameters, episodes.trim_padding(), discount=discount)
 
 
 def estimate_block_gradients(

@@ -33,14 +33,18 @@ class Trajectories:
     If empty, it is computed when needed.
     """
 
-    def select_episodes(self, episodes: slice) -> "Trajectories":
+    def select_episodes(self, episodes: slice, steps: slice = slice(None)) -> "Trajectories":
         return Trajectories(
-            self.observations[episodes],
-            self.samples[episodes],
-            self.rewards[episodes],
-            self.active[episodes],
-            tuple(values[episodes] for values in self.activations),
+            self.observations[episodes, steps],
+            self.samples[episodes, steps],
+            self.rewards[episodes, steps],
+            self.active[episodes, steps],
+            tuple(values[episodes, steps] for values in self.activations),
         )
+
+    def trim_padding(self) -> "Trajectories":
+        """Drop the steps after the end of the longest episode."""
+        return self.select_episodes(slice(None), slice(int(self.active.any(axis=0).sum())))
 
     def select_active_steps(self, values: SampleArray) -> SampleArray:
         """Merge the (episodes, steps) axes of `values` and drop the padding."""
@@ -117,11 +121,4 @@ def run_episodes(
         if finished.all():
             break
         observations = batch.get_observations()
-    steps = np.s_[:, : step + 1]
-    return Trajectories(
-        activations[0][steps],
-        samples[steps],
-        rewards[steps],
-        active[steps],
-        tuple(values[steps] for values in activations[1:]),
-    )
+    return Trajectories(activations[0], samples, rewards, active, tuple(activations[1:])).trim_padding()
