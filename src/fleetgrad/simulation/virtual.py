@@ -44,6 +44,8 @@ from fleetgrad.storage.archive import Archive
 
 _EPISODES_PER_BATCH = 128
 """Larger batches share more of the environment's overhead, and smaller ones balance more workers."""
+_BATCH_COUNT_MULTIPLE = 30
+"""Most worker counts divide it, so that a round does not wait for one or two left-over batches."""
 _CORES_PER_RESERVED_CORE = 16
 """The learning step is on the critical path of a large machine, so it should not wait for a core."""
 _ONLINE_AGENTS_PER_SHARD = 50
@@ -56,6 +58,17 @@ def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisionin
     labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
     enrolment = Enrolment(provisioning.create_devices(member_indexes, labels))
     archive.append_entries([create_entry(archive.state, enrolment, 0.0)])
+
+
+def _split_jobs(jobs: list[RoutedJob], episodes_per_job: int) -> list[list[RoutedJob]]:
+    """Split `jobs` into batches of nearly equal size, without regard to the number of workers."""
+    batch_count = min(math.ceil(len(jobs) * episodes_per_job / _EPISODES_PER_BATCH), len(jobs))
+    if batch_count > _BATCH_COUNT_MULTIPLE:
+        batch_count -= batch_count % _BATCH_COUNT_MULTIPLE
+    return [
+        jobs[index * len(jobs) // batch_count : (index + 1) * len(jobs) // batch_count]
+        for index in range(batch_count)
+    ]
 
 
 class _Fleet:
@@ -107,14 +120,13 @@ class _Fleet:
     def _deal_batches(self, close_time: float) -> list[list[JobBatch]]:
         """Deal the new jobs to the workers in turn: this round's first, and equal versions together."""
         scenario = self._trainer.scenario
-        batch_size = math.ceil(_EPISODES_PER_BATCH / scenario.learning.episodes_per_gradient)
         new_jobs, self._new_jobs = self._new_jobs, []
         new_jobs.sort(key=lambda routed: (routed.job.base_version, routed.job.member_index))
         shares: list[list[JobBatch]] = [[] for _ in range(self._pool.worker_count)]
         for is_due in (True, False):
             jobs = [routed for routed in new_jobs if (routed.request_time <= close_time) == is_due]
-            for start in range(0, len(jobs), batch_size):
-                batch = JobBatch((scenario.seed, self._batch_count, 2), jobs[start : start + batch_size])
+            for batch_jobs in _split_jobs(jobs, scenario.learning.episodes_per_gradient):
+                batch = JobBatch((scenario.seed, self._batch_count, 2), batch_jobs)
                 shares[self._batch_count % len(shares)].append(batch)
                 self._batch_count += 1
         return shares
