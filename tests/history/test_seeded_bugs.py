@@ -49,10 +49,10 @@ def read_without_confirmation(monkeypatch):
 
 def apply_twice(monkeypatch):
     """Rely on the gateways to forget decided submissions, which a lagging one has not done."""
-    schema = archive_schema._SCHEMA.replace(
+    schema = archive_schema._FORMAT_1_SCHEMA.replace(
         "(agent_index, sequence)", "(agent_index, sequence) ON CONFLICT IGNORE"
     )
-    monkeypatch.setattr(archive_schema, "_SCHEMA", schema)
+    monkeypatch.setattr(archive_schema, "_FORMAT_1_SCHEMA", schema)
     monkeypatch.setattr(Archive, "find_decided_keys", lambda *_: set())
 
 
@@ -68,9 +68,9 @@ def check_lag_only_on_arrival(monkeypatch):
 
     def select_at_any_lag(archive, candidates):
         state = archive.state
-        archive._state = replace(state, min_base_version=0)
+        archive.entries.state = replace(state, min_base_version=0)
         selection = select_candidates(archive, candidates)
-        archive._state = state
+        archive.entries.state = state
         return selection
 
     monkeypatch.setattr(Gateway, "_accept_submission", accept_if_fresh)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.round_clock import RoundClock
-from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive import open_replica_archive
 
 POLL_SECONDS = 0.005
 
@@ -16,7 +16,7 @@ class ArchiveFollower:
     """A read-only archive and the round clock that follows from it. Use it from the event loop only."""
 
     def __init__(self, path: Path) -> None:
-        self.archive = Archive(path, read_only=True)
+        self.archive = open_replica_archive(path)
         self.clock = RoundClock(self.archive.state, time.monotonic(), time.time())
         self.on_change: Callable[[], None] = lambda: None
 

@@ -1,15 +1,20 @@
 """Opening the archive's SQLite database."""
 
 import sqlite3
+import zlib
 from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
-ARCHIVE_FORMAT_VERSION = 1
+ARCHIVE_FORMAT_VERSION = 2
 IN_MEMORY = Path(":memory:")
 
-_SCHEMA = f"""
-BEGIN IMMEDIATE;
+AGENT_CHECKSUM = (
+    "crc32(CAST(agents.agent_index || ' ' || agents.agent_id || quote(name) || quote(public_key) "
+    "|| quote(labels_json) AS BLOB))"
+)
+
+_FORMAT_1_SCHEMA = """
 -- The log itself. Every other table can be rebuilt from it.
 CREATE TABLE entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 1), head_index INTEGER NOT NULL, data BLOB NOT NULL);
@@ -32,9 +37,31 @@ CREATE INDEX revoked_agents ON agents (agent_index) WHERE is_revoked;
 CREATE TABLE decisions (
     agent_index INTEGER, sequence INTEGER, entry_index INTEGER NOT NULL, PRIMARY KEY (agent_index, sequence)
 ) WITHOUT ROWID;
-PRAGMA user_version = {ARCHIVE_FORMAT_VERSION};
-COMMIT;
 """
+
+# SQLite has no checksums. Format 2 adds these tables, against which reads verify the others, and their
+# content as a query on format 1.
+_REDUNDANT_TABLES = {
+    "state_checksums": ("id INTEGER PRIMARY KEY, checksum INTEGER", "id, crc32(data) AS checksum FROM state"),
+    "agent_checksums": (
+        "agent_index INTEGER PRIMARY KEY, agent_id INTEGER UNIQUE, checksum INTEGER",
+        f"agent_index, agent_id, {AGENT_CHECKSUM} AS checksum FROM agents",
+    ),
+    "revocations": ("agent_index INTEGER PRIMARY KEY", "agent_index FROM agents WHERE is_revoked"),
+    # The decided keys again, 64 to a row: a checksum in `decisions` could not prove that a key is absent.
+    "decision_bitmaps": (
+        "bucket INTEGER PRIMARY KEY, bitmap INTEGER",
+        "(agent_index << 32 | sequence) >> 6 AS bucket, sum(1 << (sequence & 63)) AS bitmap "
+        "FROM decisions GROUP BY bucket",
+    ),
+}
+_MIGRATION = "".join(
+    f"CREATE TABLE {name} ({columns}); INSERT INTO {name} SELECT {query};"
+    for name, (columns, query) in _REDUNDANT_TABLES.items()
+)
+_FORMAT_1_VIEWS = "".join(
+    f"CREATE TEMP VIEW {name} AS SELECT {query};" for name, (_, query) in _REDUNDANT_TABLES.items()
+)
 
 
 class ArchiveFormatError(FleetgradError):
@@ -42,22 +69,25 @@ class ArchiveFormatError(FleetgradError):
 
 
 def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
-    """Return a connection in autocommit mode. A writer creates the schema in an empty database."""
+    """Return a connection in autocommit mode. A writer creates or migrates the schema, atomically."""
     address = f"{path.resolve().as_uri()}?mode=ro" if read_only else str(path)
     connection = sqlite3.connect(address, uri=read_only, isolation_level=None, check_same_thread=False)
     try:
+        connection.create_function("crc32", 1, zlib.crc32, deterministic=True)
         connection.execute("PRAGMA cache_size = -32768")
         format_version = connection.execute("PRAGMA user_version").fetchone()[0]
-        if format_version != ARCHIVE_FORMAT_VERSION and (format_version != 0 or read_only):
+        if not (1 if read_only else 0) <= format_version <= ARCHIVE_FORMAT_VERSION:
             raise ArchiveFormatError(
-                f"{path} has archive format {format_version}; this release reads {ARCHIVE_FORMAT_VERSION}"
+                f"{path} has archive format {format_version}; expected 1 to {ARCHIVE_FORMAT_VERSION}"
             )
         if not read_only:
             connection.execute("PRAGMA journal_mode = WAL")
             connection.execute("PRAGMA synchronous = FULL")  # in WAL mode, NORMAL does not sync each commit
             connection.execute("PRAGMA journal_size_limit = 67108864")
-        if format_version == 0:
-            connection.executescript(_SCHEMA)
+        if format_version < ARCHIVE_FORMAT_VERSION:
+            changes = _MIGRATION if format_version else _FORMAT_1_SCHEMA + _MIGRATION
+            upgrade = f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; COMMIT;"
+            connection.executescript(_FORMAT_1_VIEWS if read_only else upgrade)
     except BaseException:
         connection.close()
         raise

@@ -21,11 +21,11 @@ from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.archive_checks import detect_damage
 from fleetgrad.server.cluster.creation import create_cluster
 from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
 from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import detect_damage
 
 ARCHIVE_FILE = "archive.sqlite"
 
@@ -47,8 +47,9 @@ class RestoreReport(msgspec.Struct, frozen=True):
 @contextlib.contextmanager
 def _report_file_errors(backup_directory: Path) -> Iterator[None]:
     try:
-        yield
-    except (OSError, sqlite3.Error) as error:
+        with detect_damage():
+            yield
+    except (OSError, sqlite3.OperationalError) as error:
         raise InputError(f"backup_directory={backup_directory}: {error}") from error
 
 
@@ -126,7 +127,7 @@ def restore_backup(
         with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
             path = Path(temporary_directory) / ARCHIVE_FILE
             _copy_archive(backup_directory, path)
-            with detect_damage(), contextlib.closing(Archive(path)) as archive:
+            with contextlib.closing(Archive(path)) as archive:
                 backup_version, now = archive.state.version, time.time()
                 archive.append_entries([create_entry(archive.state, create_restore(archive, now), now)])
                 report = RestoreReport(backup_version, archive.state.version)

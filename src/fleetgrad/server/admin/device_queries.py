@@ -4,41 +4,31 @@ from collections.abc import Iterable
 
 import msgspec
 
+from fleetgrad.coordinator.committed import AgentRecord
 from fleetgrad.coordinator.entries import Round
-from fleetgrad.coordinator.manifest import ManifestRecord, decode_manifest_table
+from fleetgrad.coordinator.manifest import ManifestRecord
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.documents import DeviceRecord, OutcomeRecord
-from fleetgrad.server.admin.log_queries import encode_json_parameter, format_outcome, format_time, read_entry
+from fleetgrad.server.admin.log_queries import format_outcome, format_time
 from fleetgrad.storage.archive import Archive
 
-_COLUMNS = "name, agent_index, is_revoked, labels_json, public_key"
-_HAS_LABEL = " AND EXISTS (SELECT 1 FROM json_each(labels_json) WHERE key = ? AND value = ?)"
 
-
-def _create_record(
-    name: str, agent_index: int, is_revoked: int, labels_json: str, public_key: bytes
-) -> DeviceRecord:
-    return DeviceRecord(
-        name, agent_index, bool(is_revoked), msgspec.json.decode(labels_json), public_key.hex()
-    )
+def _create_record(agent: AgentRecord) -> DeviceRecord:
+    labels = msgspec.json.decode(agent.labels_json)
+    return DeviceRecord(agent.name, agent.agent_index, agent.is_revoked, labels, agent.public_key.hex())
 
 
 def count_devices(archive: Archive) -> tuple[int, int]:
-    """Return (enrolled_count, revoked_count). Agent indexes are dense from 1."""
-    [(enrolled_count, revoked_count)] = archive.connection.execute(
-        "SELECT (SELECT coalesce(max(agent_index), 0) FROM agents), "
-        "(SELECT count(*) FROM agents INDEXED BY revoked_agents WHERE is_revoked)"
-    )
-    return enrolled_count, revoked_count
+    """Return (enrolled_count, revoked_count)."""
+    return archive.agents.count_agents()
 
 
 def find_devices_by_id(archive: Archive, agent_ids: Iterable[int]) -> dict[int, DeviceRecord]:
-    statement = f"SELECT agent_id, {_COLUMNS} FROM json_each(?) CROSS JOIN agents ON agent_id = value"
-    rows = archive.connection.execute(statement, (encode_json_parameter(list(agent_ids)),)).fetchall()
-    return {row[0]: _create_record(*row[1:]) for row in rows}
+    agents = archive.agents.find_agents("agent_id", list(agent_ids))
+    return {agent_id: _create_record(agent) for agent_id, agent in agents.items()}
 
 
 def _find_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
@@ -58,22 +48,17 @@ def get_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
 def _list_devices(archive: Archive, query: api.ListDevices) -> list[DeviceRecord]:
     if len(query.labels) > api.MAX_LABEL_COUNT:
         raise InputError(f"{len(query.labels)} labels exceed the limit of {api.MAX_LABEL_COUNT}")
-    conditions = " AND is_revoked" * query.revoked_only + _HAS_LABEL * len(query.labels)
-    rows = archive.connection.execute(
-        f"SELECT {_COLUMNS} FROM agents WHERE agent_index > ?{conditions} ORDER BY agent_index LIMIT ?",
-        (query.after_agent_index, *[text for item in query.labels.items() for text in item], query.max_count),
+    agents = archive.agents.list_agents(
+        query.labels, query.revoked_only, query.after_agent_index, query.max_count
     )
-    return [_create_record(*row) for row in rows.fetchall()]
+    return list(map(_create_record, agents))
 
 
-def _read_outcome(archive: Archive, agent_index: int, sequence: int, entry_index: int) -> OutcomeRecord:
-    entry = read_entry(archive, entry_index)
+def _read_outcome(archive: Archive, entry_index: int, record: ManifestRecord) -> OutcomeRecord:
+    entry = archive.entries.read_entry(entry_index)
     assert isinstance(entry.body, Round)
-    table = decode_manifest_table(entry.body.manifest)
-    is_match = (table["agent_index"] == agent_index) & (table["sequence"] == sequence)
-    record = ManifestRecord._make(table[is_match].item(0))
     return OutcomeRecord(
-        sequence=sequence,
+        sequence=record.sequence,
         outcome=format_outcome(record.code),
         version=entry.step.version if entry.step and record.code == OutcomeCode.APPLIED else None,
         base_version=record.base_version,
@@ -84,12 +69,9 @@ def _read_outcome(archive: Archive, agent_index: int, sequence: int, entry_index
 
 def _list_outcomes(archive: Archive, name: str, max_count: int) -> list[OutcomeRecord]:
     [device] = get_devices(archive, [name])
-    rows = archive.connection.execute(
-        "SELECT agent_index, sequence, entry_index FROM decisions WHERE agent_index = ? "
-        "ORDER BY sequence DESC LIMIT ?",
-        (device.agent_index, max_count),
-    )
-    return [_read_outcome(archive, *row) for row in rows.fetchall()]
+    return [
+        _read_outcome(archive, *row) for row in archive.decisions.list_records(device.agent_index, max_count)
+    ]
 
 
 def answer_device_query(archive: Archive, query: api.DeviceQuery) -> object:

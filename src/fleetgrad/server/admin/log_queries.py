@@ -1,15 +1,13 @@
 """Read-only queries about the log, its versions and its audit trail."""
 
-import contextlib
 import datetime
 from collections import Counter
-from collections.abc import Iterator
 from itertools import islice
 
 import msgspec
 
 from fleetgrad.coordinator import entries
-from fleetgrad.coordinator.entries import Entry, Rollback, Round, decode_entry, hash_entry
+from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
 from fleetgrad.coordinator.genesis import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.errors import InputError
@@ -19,8 +17,8 @@ from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api, documents
 from fleetgrad.storage.archive import Archive
 
-GENESIS_INDEX = 1
 _MAX_PAGE_BYTES = 4 << 20
+_ENTRIES_PER_READ = 16
 _NAMES_PER_DESCRIPTION = 3
 
 
@@ -32,32 +30,20 @@ def format_outcome(code: int) -> str:
     return OutcomeCode(code).name.lower()
 
 
-def encode_json_parameter(values: list[int]) -> str:
-    """Return `values` as the argument of SQLite's `json_each`."""
-    return msgspec.json.encode(values).decode()
-
-
-def read_entry(archive: Archive, index: int) -> Entry:
-    return next(archive.iterate_entries(index, index))
-
-
 def _read_names(archive: Archive, agent_indexes: list[int]) -> dict[int, str]:
-    statement = "SELECT agent_index, name FROM json_each(?) CROSS JOIN agents ON agent_index = value"
-    return dict(archive.connection.execute(statement, (encode_json_parameter(agent_indexes),)))
+    return {i: record.name for i, record in archive.agents.find_agents("agent_index", agent_indexes).items()}
 
 
-def _find_version_index(archive: Archive, version: int) -> int:
-    if version == 0:
-        return GENESIS_INDEX
-    rows = archive.connection.execute("SELECT entry_index FROM versions WHERE version = ?", (version,))
-    for (index,) in rows.fetchall():
-        return int(index)
-    raise InputError(f"version={version} does not exist; the latest is {archive.state.version}")
+def _get_version_entry(archive: Archive, version: int) -> Entry:
+    entry = archive.entries.find_version_entry(version)
+    if entry is None:
+        raise InputError(f"version={version} does not exist; the latest is {archive.state.version}")
+    return entry
 
 
 def get_commit_unix_time(archive: Archive) -> float:
     """Return when the latest version was committed."""
-    return read_entry(archive, _find_version_index(archive, archive.state.version)).unix_time
+    return _get_version_entry(archive, archive.state.version).unix_time
 
 
 def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:
@@ -66,15 +52,14 @@ def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:
     return documents.PolicyDocument(version, spec.block_size, spec.block_count, update)
 
 
-def read_entry_page(archive: Archive, first_index: int, max_count: int) -> list[bytes]:
-    page, byte_count = [], 0
-    statement = "SELECT data FROM entries WHERE entry_index >= ? ORDER BY entry_index LIMIT ?"
-    with contextlib.closing(archive.connection.execute(statement, (first_index, max_count))) as rows:
-        for (data,) in rows:
-            page.append(data)
-            byte_count += len(data)
-            if byte_count >= _MAX_PAGE_BYTES:
-                break
+def _read_entry_page(archive: Archive, first_index: int, max_count: int) -> list[bytes]:
+    page: list[bytes] = []
+    byte_count = 0
+    while byte_count < _MAX_PAGE_BYTES and (count := min(max_count - len(page), _ENTRIES_PER_READ)):
+        if not (batch := archive.read_entries(first_index + len(page), count)):
+            break
+        page += batch
+        byte_count += sum(map(len, batch))
     return page
 
 
@@ -100,16 +85,16 @@ def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSumma
 
 
 def _list_versions(archive: Archive, max_version: int, max_count: int) -> list[documents.VersionSummary]:
-    statement = "SELECT entry_index FROM versions WHERE version <= ? ORDER BY version DESC LIMIT ?"
-    indexes = [index for (index,) in archive.connection.execute(statement, (max_version, max_count))]
-    return [
-        _summarize_version(archive, read_entry(archive, i)) for i in [*indexes, GENESIS_INDEX][:max_count]
-    ]
+    summaries: list[documents.VersionSummary] = []
+    while max_version >= 0 and len(summaries) < max_count:
+        summaries.append(_summarize_version(archive, archive.entries.find_latest_version_entry(max_version)))
+        max_version = summaries[-1].version - 1
+    return summaries
 
 
 def _get_version(archive: Archive, version: int) -> documents.VersionDetails:
-    [data] = archive.read_entries(_find_version_index(archive, version), 1)
-    entry = decode_entry(data)
+    entry = _get_version_entry(archive, version)
+    [data] = archive.read_entries(entry.index, 1)
     body = entry.body if isinstance(entry.body, Round) else None
     records = decode_manifest(body.manifest) if body else []
     names = _read_names(archive, [record.agent_index for record in records])
@@ -126,17 +111,6 @@ def _get_version(archive: Archive, version: int) -> documents.VersionDetails:
             for r in records
         ],
     )
-
-
-def iterate_admin_indexes(archive: Archive, max_index: int) -> Iterator[int]:
-    """Yield, in descending order, the indexes that no round has. This reads no entry."""
-    statement = "SELECT entry_index FROM rounds WHERE entry_index <= ? ORDER BY round_index DESC"
-    index = min(max_index, archive.head_index)
-    with contextlib.closing(archive.connection.execute(statement, (index,))) as rows:
-        for (round_entry_index,) in rows:
-            yield from range(index, round_entry_index, -1)
-            index = round_entry_index - 1
-    yield from range(index, 0, -1)
 
 
 def _describe_devices(device_count: int, first_names: list[str]) -> str:
@@ -177,12 +151,12 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
         case api.GetPolicy():
             return _get_policy(archive, resolve_version(query.version))
         case api.ReadEntries():
-            return read_entry_page(archive, query.first_index, query.max_count)
+            return _read_entry_page(archive, query.first_index, query.max_count)
         case api.ListVersions():
             return _list_versions(archive, resolve_version(query.max_version), query.max_count)
         case api.GetVersion():
             return _get_version(archive, resolve_version(query.version))
         case api.ListAdminEntries():
             max_index = archive.head_index if query.max_index is None else query.max_index
-            indexes = list(islice(iterate_admin_indexes(archive, max_index), query.max_count))
-            return [_describe_entry(archive, read_entry(archive, index)) for index in indexes]
+            admin_entries = (e for e in archive.entries.iterate_admin_entries() if e.index <= max_index)
+            return [_describe_entry(archive, entry) for entry in islice(admin_entries, query.max_count)]

@@ -121,6 +121,7 @@ class Monitor:
             self._reader.run_query(get_commit_unix_time),
         )
         state, points = self._follower.state, self._evaluator.points
+        archive_path = self._config.archive_path
         metrics = ReplicaMetrics(
             state=state,
             statistics=statistics,
@@ -134,7 +135,9 @@ class Monitor:
             revoked_count=device_counts[1],
             evaluated_return=points[-1].evaluated_return if points else None,
             thermostat_return=self._evaluator.thermostat_return,
-            archive_bytes=sum(path.stat().st_size for path in self._config.archive_path.parent.iterdir()),
+            archive_bytes=sum(
+                path.stat().st_size for path in archive_path.parent.glob(f"{archive_path.name}*")
+            ),
             disk_free_bytes=shutil.disk_usage(self._config.data_path).free,
         )
         return 200, generate_latest(metrics)

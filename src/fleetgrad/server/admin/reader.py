@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
-from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive import Archive, open_replica_archive
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -31,7 +31,7 @@ class ArchiveReader:
     ) -> Result:
         def run_in_snapshot() -> Result:
             if not hasattr(self._thread_state, "archive"):
-                self._thread_state.archive = Archive(self._path, read_only=True)
+                self._thread_state.archive = open_replica_archive(self._path)
             archive: Archive = self._thread_state.archive
             with archive.connection:
                 archive.connection.execute("BEGIN")

@@ -14,8 +14,7 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.server.admin.documents import ReturnPoint
-from fleetgrad.server.admin.log_queries import read_entry
-from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive import Archive, open_replica_archive
 
 EPISODE_COUNT = 256
 MAX_POINT_COUNT = 64
@@ -27,19 +26,16 @@ logger = logging.getLogger(__name__)
 
 def _find_current_version(archive: Archive, entry_index: int) -> int:
     """Return the latest version as of `entry_index`. Versions and their entry indexes rise together."""
-    statement = "SELECT entry_index FROM versions WHERE version >= ? ORDER BY version LIMIT 1"
-
-    def find_next_version_index(version: int) -> int:
-        return int(archive.connection.execute(statement, (version,)).fetchall()[0][0])
-
-    return bisect.bisect_right(range(1, archive.state.version + 1), entry_index, key=find_next_version_index)
+    find_entry, versions = archive.entries.find_latest_version_entry, range(archive.state.version + 1)
+    step = find_entry(bisect.bisect_right(versions, entry_index, key=lambda v: find_entry(v).index) - 1).step
+    return step.version if step else 0
 
 
 def sample_versions(archive: Archive) -> list[tuple[float, int]]:
     """Return (unix_time, version) over the whole log. The stride is a power of two, so samples recur."""
     stride = 2 ** math.ceil(math.log2(max(archive.head_index / MAX_POINT_COUNT, 1)))
     return [
-        (read_entry(archive, index).unix_time, _find_current_version(archive, index))
+        (archive.entries.read_entry(index).unix_time, _find_current_version(archive, index))
         for index in [*range(1, archive.head_index, stride), archive.head_index]
     ]
 
@@ -63,7 +59,7 @@ class ReturnEvaluator:
     def _run(self) -> None:
         self._is_requested.wait()
         try:
-            self._serve_requests(Archive(self._archive_path, read_only=True))
+            self._serve_requests(open_replica_archive(self._archive_path))
         except Exception:  # the metric goes missing, which has its own alert
             logger.exception("cannot evaluate the policy")
             self.points = []

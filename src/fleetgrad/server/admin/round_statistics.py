@@ -4,13 +4,14 @@ import time
 from collections import Counter, deque
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from fleetgrad.coordinator.entries import Entry, Round, decode_entry
+from fleetgrad.coordinator.entries import Entry, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin.documents import LabelSummary, RoundSummary
-from fleetgrad.server.admin.log_queries import encode_json_parameter, format_outcome
+from fleetgrad.server.admin.log_queries import format_outcome
 from fleetgrad.storage.archive import Archive
 
 RECENT_ROUND_COUNT = 120
@@ -49,6 +50,7 @@ class RoundStatistics:
         start_time = time.monotonic()
         if admin_entry_count == self._census_entry_count or start_time < self._next_census_time:
             return
+        archive.agents.verify_agents()
         rows = archive.connection.execute(
             "SELECT key, value, sum(device_count) AS total "
             "FROM (SELECT labels_json, count(*) AS device_count FROM agents GROUP BY 1), "
@@ -70,14 +72,10 @@ class RoundStatistics:
             agent_indexes = table["agent_index"][table["code"] == code].tolist()
             outcome = format_outcome(code)
             outcome_counts[outcome] = len(agent_indexes)
-            rows = archive.connection.execute(
-                "SELECT label.key, label.value, count(*) FROM json_each(?) AS record CROSS JOIN agents "
-                "ON agent_index = record.value, json_each(labels_json) AS label GROUP BY 1, 2",
-                (encode_json_parameter(agent_indexes),),
-            )
-            for key, value, count in rows.fetchall():
-                if (key, value) in self._device_counts:
-                    label_outcomes[(key, value), outcome] = count
+            agents = archive.agents.find_agents("agent_index", agent_indexes)
+            for labels_json, count in Counter(agents[i].labels_json for i in agent_indexes).items():
+                for label in msgspec.json.decode(labels_json).items() & self._device_counts.keys():
+                    label_outcomes[label, outcome] += count
         version = body.step.version if body.step else None
         base_versions = table["base_version"][table["code"] == OutcomeCode.APPLIED].tolist()
         lags = sorted(version - 1 - base_version for base_version in base_versions) if version else []
@@ -95,15 +93,14 @@ class RoundStatistics:
 
     def _add_new_rounds(self, archive: Archive) -> None:
         """After a long time without a call, only the newest rounds are added."""
-        rows = archive.connection.execute(
-            "SELECT data FROM rounds JOIN entries USING (entry_index) WHERE round_index > ? "
-            "ORDER BY round_index DESC LIMIT ?",
-            (self._recent[-1][0].round_index if self._recent else -1, RECENT_ROUND_COUNT),
-        )
+        end_round = archive.state.round_index
+        first_round = self._recent[-1][0].round_index + 1 if self._recent else 0
         new_rounds, record_count = [], 0
-        for (data,) in rows.fetchall():
+        for round_index in reversed(range(max(first_round, end_round - RECENT_ROUND_COUNT), end_round)):
             if record_count < _MAX_RECORDS_PER_UPDATE:
-                new_rounds.append(self._summarize_round(archive, decode_entry(data)))
+                new_rounds.append(
+                    self._summarize_round(archive, archive.entries.read_round_entry(round_index))
+                )
                 record_count += sum(new_rounds[-1][0].outcome_counts.values())
         if (
             new_rounds

@@ -18,6 +18,7 @@ from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
+from fleetgrad.storage.archive import DamagedArchiveError
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
 
 QUORUM_TIMEOUT_SECONDS = 1.0
@@ -56,7 +57,7 @@ class AdminService:
             return create_document_response(await self._answer_request(request))
         except InputError as error:
             return web.Response(status=400, text=str(error))
-        except (api.UnavailableError, EtcdError, TrimmedError) as error:
+        except (api.UnavailableError, DamagedArchiveError, EtcdError, TrimmedError) as error:
             return web.Response(status=503, text=str(error))
 
     async def _wait_for_index(self, index: int) -> None:

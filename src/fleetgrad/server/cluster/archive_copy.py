@@ -11,9 +11,10 @@ from pathlib import Path
 import aiohttp
 from aiohttp import web
 
-from fleetgrad.server.cluster.archive_checks import DamagedArchiveError, verify_archive
+from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.server.cluster.archiver_client import FILE_PATH, ArchiverClient
 from fleetgrad.server.cluster.files import sync_path
+from fleetgrad.storage.archive import DamagedArchiveError
 
 _CHUNK_BYTES = 4 << 20
 _STALL_TIMEOUT_SECONDS = 30.0

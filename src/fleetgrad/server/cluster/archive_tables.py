@@ -3,18 +3,16 @@
 SQLite has no checksums. A changed key in `decisions` would let a submission be applied twice.
 """
 
-import itertools
 from collections.abc import Iterable
 
 import msgspec
-import numpy as np
-import numpy.typing as npt
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Round, decode_entry, hash_entry
-from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.decision_store import ManifestIndex
+from fleetgrad.storage.policy_store import get_checkpoint_version
 
 # The sum over all rows is independent of their order, and fits SQLite's integers for 2**32 rows.
 _MODULUS = 2_038_074_743  # a prime
@@ -22,16 +20,16 @@ _DECISION_SUM_QUERY = (
     f"SELECT count(*), coalesce(sum((agent_index << 32 | sequence) % {_MODULUS} "
     f"* (entry_index % {_MODULUS}) % {_MODULUS}), 0) FROM decisions"
 )
+# Each half of a bitmap is weighted by `key >> 5`, so that every key adds a term of its own.
+_BITMAP_SUM_QUERY = (
+    f"SELECT coalesce(sum((bitmap & 0xFFFFFFFF) * (2 * bucket % {_MODULUS}) % {_MODULUS} "
+    f"+ (bitmap >> 32 & 0xFFFFFFFF) * ((2 * bucket + 1) % {_MODULUS}) % {_MODULUS}), 0) % {_MODULUS} "
+    "FROM decision_bitmaps"
+)
 _KEY_COUNT_QUERY = (
     "SELECT count(*) FROM json_each(?) CROSS JOIN decisions "
     "ON agent_index = value >> 32 AND sequence = value & 0xFFFFFFFF AND entry_index = ?"
 )
-
-
-def _list_keys(body: Round) -> npt.NDArray[np.int64]:
-    table = decode_manifest_table(body.manifest)
-    keys: npt.NDArray[np.int64] = table["agent_index"].astype(np.int64) << 32 | table["sequence"]
-    return keys
 
 
 def _agents_match(archive: Archive, entries: Iterable[Entry]) -> bool:
@@ -63,47 +61,54 @@ def find_recent_mismatch(archive: Archive) -> str:
         The name of a table that contradicts the entries, or an empty string.
     """
     connection, state = archive.connection, archive.state
-    if archive.get_coefficients(state.version).digest != state.policy_digest:
-        return "checkpoints"
-    other_indexes = set(range(1, state.head_index + 1))
-    other_indexes.difference_update(
-        index for (index,) in connection.execute("SELECT entry_index FROM rounds")
-    )
-    other_entries = (archive.iterate_entries(index, index) for index in sorted(other_indexes))
-    if not _agents_match(archive, itertools.chain.from_iterable(other_entries)):
+    archive.get_coefficients(state.version)
+    if not _agents_match(archive, reversed(list(archive.entries.iterate_admin_entries()))):
         return "agents"
     # A submission decided before the minimum base version is stale, so it can never be applied.
-    query = "SELECT coalesce((SELECT entry_index FROM versions WHERE version <= ? ORDER BY version DESC), 1)"
-    ((first_index,),) = connection.execute(query, (state.min_base_version,)).fetchall()
+    first_index = archive.entries.find_latest_version_entry(state.min_base_version).index
     for entry in archive.iterate_entries(first_index, state.head_index):
         if isinstance(entry.body, Round):
-            keys = _list_keys(entry.body).tolist()
+            keys = ManifestIndex(entry).keys.tolist()
             parameters = (msgspec.json.encode(keys).decode(), entry.index)
             if connection.execute(_KEY_COUNT_QUERY, parameters).fetchall() != [(len(keys),)]:
                 return "decisions"
     return ""
 
 
-def find_any_mismatch(archive: Archive, entries: Iterable[bytes]) -> str:
-    """Check the tables that grow with the log against all of `entries`. Returns as `find_recent_mismatch`."""
+def _checkpoint_matches(archive: Archive, parent: State, state: State) -> bool:
+    """Check the checkpoint that the step from `parent` to `state` reaches or passes, if any."""
+    version = get_checkpoint_version(state.version)
+    expected_digest = (state if version == state.version else parent).policy_digest
+    return version <= parent.version or archive.policies.read_checkpoint(version).digest == expected_digest
+
+
+def find_any_mismatch(archive: Archive) -> str:
+    """Check the tables that grow with the log against all entries. Returns as `find_recent_mismatch`."""
     connection = archive.connection
+    archive.agents.verify_agents()
     rounds = connection.execute("SELECT round_index, entry_index FROM rounds ORDER BY round_index")
     versions = connection.execute("SELECT version, entry_index FROM versions ORDER BY version")
     state: State | None = None
-    decision_count = decision_sum = 0
-    for data in entries:
+    decision_count = decision_sum = bitmap_sum = 0
+    for data in archive.entries.iterate_encoded_entries(1, archive.head_index):
         entry = decode_entry(data)
-        state = apply_entry(state, entry, hash_entry(data))
+        parent, state = state, apply_entry(state, entry, hash_entry(data))
         if entry.step is not None and versions.fetchone() != (entry.step.version, entry.index):
             return "versions"
+        if parent is not None and not _checkpoint_matches(archive, parent, state):
+            return "checkpoints"
         if isinstance(entry.body, Round):
             if rounds.fetchone() != (entry.body.round_index, entry.index):
                 return "rounds"
-            keys = _list_keys(entry.body)
+            keys = ManifestIndex(entry).keys
             decision_count += len(keys)
             decision_sum += int((keys % _MODULUS * (entry.index % _MODULUS) % _MODULUS).sum())
-    if state != archive.state:
-        return "state"
-    if connection.execute(_DECISION_SUM_QUERY).fetchall() != [(decision_count, decision_sum)]:
-        return "decisions"
-    return ""
+            bitmap_sum += int((((keys >> 5) % _MODULUS << (keys & 31)) % _MODULUS).sum())
+    checks = {
+        "state": state == archive.state,
+        "versions": versions.fetchone() is None,
+        "rounds": rounds.fetchone() is None,
+        "decisions": connection.execute(_DECISION_SUM_QUERY).fetchall() == [(decision_count, decision_sum)],
+        "decision_bitmaps": connection.execute(_BITMAP_SUM_QUERY).fetchall() == [(bitmap_sum % _MODULUS,)],
+    }
+    return next((table for table, is_intact in checks.items() if not is_intact), "")

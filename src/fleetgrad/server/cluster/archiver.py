@@ -13,13 +13,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
-from fleetgrad.server.cluster.archive_checks import (
-    BATCH_ENTRY_COUNT,
-    DamagedArchiveError,
-    detect_damage,
-    read_verified_entries,
-    verify_archive,
-)
+from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.server.cluster.archive_copy import ArchiveFileServer
 from fleetgrad.server.cluster.archiver_client import (
     ENTRIES_PATH,
@@ -30,10 +24,12 @@ from fleetgrad.server.cluster.archiver_client import (
 )
 from fleetgrad.server.cluster.connections import create_document_response, create_local_etcd_client
 from fleetgrad.storage.archive import Archive, ChainError
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError, EtcdError, TrimmedError
 
 Result = TypeVar("Result")
 
+_BATCH_ENTRY_COUNT = 64
 _POLL_SECONDS = 0.25
 _ERROR_RETRY_SECONDS = 1.0
 
@@ -68,7 +64,9 @@ class Archiver:
     async def _handle_entries(self, request: web.Request) -> web.Response:
         first_index = int(request.match_info["first_index"])
         try:
-            entries = await self._use_archive(lambda: read_verified_entries(self._archive, first_index))
+            entries = await self._use_archive(
+                lambda: self._archive.read_entries(first_index, _BATCH_ENTRY_COUNT)
+            )
         except DamagedArchiveError as error:
             self._damage = error
             raise web.HTTPInternalServerError(text=str(error)) from error
@@ -127,7 +125,7 @@ class Archiver:
             await asyncio.to_thread(verify_archive, self._config.archive_path)
 
     async def _copy_from_log(self) -> None:
-        while entries := await self.log.read_entries(self.status.head_index + 1, BATCH_ENTRY_COUNT):
+        while entries := await self.log.read_entries(self.status.head_index + 1, _BATCH_ENTRY_COUNT):
             await self._append_entries(entries)
         self._record_trim_index((await self.log.read_bounds()).trim_index)
 

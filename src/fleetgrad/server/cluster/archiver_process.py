@@ -4,13 +4,14 @@ import asyncio
 import logging
 import os
 import signal
+import time
 from pathlib import Path
 from typing import NoReturn
 
 import uvloop
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
-from fleetgrad.server.cluster.archive_checks import DamagedArchiveError, detect_damage, verify_archive
+from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.server.cluster.archive_copy import copy_archive_from_peer
 from fleetgrad.server.cluster.archiver import Archiver
 from fleetgrad.server.cluster.archiver_client import DAMAGED_ARCHIVE_EXIT_CODE, create_peer_clients
@@ -19,20 +20,32 @@ from fleetgrad.server.cluster.files import sync_path
 from fleetgrad.server.cluster.maintenance import maintain_etcd
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import DamagedArchiveError, get_damage_report_path
 
 # A large archive is verified completely only after the replica serves, which bounds the restart time.
 _LARGE_ARCHIVE_BYTES = 30_000_000
 _LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
+_REPORT_POLL_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
 
 async def _verify_periodically(path: Path, first_delay_seconds: float) -> NoReturn:
-    await asyncio.sleep(first_delay_seconds)
+    """Also verify when a reader reports damage.
+
+    The report alone does not discard the archive: a defect in the readers would discard every copy.
+    """
+    report_path, due_time = get_damage_report_path(path), time.monotonic() + first_delay_seconds
     while True:
+        await asyncio.sleep(_REPORT_POLL_SECONDS)
+        if report_path.exists():
+            logger.warning("a reader found a damaged row; verifying the archive")
+            report_path.unlink()
+        elif time.monotonic() < due_time:
+            continue
         await asyncio.to_thread(verify_archive, path)
-        await asyncio.sleep(_VERIFICATION_INTERVAL_SECONDS)
+        due_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
 
 
 async def _run_archiver(config: ReplicaConfig) -> None:
@@ -41,8 +54,7 @@ async def _run_archiver(config: ReplicaConfig) -> None:
     async with create_session(config) as session:
         if not config.archive_path.exists():
             await copy_archive_from_peer(session, create_peer_clients(config, session), config.archive_path)
-        with detect_damage():
-            archive = Archive(config.archive_path)
+        archive = Archive(config.archive_path)
         is_small = config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES
         verify_archive(config.archive_path, is_complete=is_small)
         delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_small else _LARGE_ARCHIVE_DELAY_SECONDS

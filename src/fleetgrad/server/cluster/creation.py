@@ -65,7 +65,7 @@ def create_cluster(
             _write_archives(staging, addresses, source)
             staging.directory.rename(directory)
         sync_path(directory.parent)
-    except (OSError, sqlite3.Error) as error:
+    except (OSError, sqlite3.OperationalError) as error:
         raise InputError(f"cannot create a cluster in directory={directory}: {error}") from error
     return ClusterLayout(directory)
 
@@ -173,15 +173,16 @@ def _write_archives(
         path.parent.mkdir(mode=0o700, parents=True)
     if isinstance(source, Path):
         verify_archive(source)
+        with (
+            contextlib.closing(Archive(source, read_only=True)) as source_archive,
+            contextlib.closing(sqlite3.connect(paths[0])) as connection,
+        ):
+            if source_archive.head_index == 0:
+                raise InputError(f"archive={source} has no entries")
+            source_archive.connection.backup(connection)
     with contextlib.closing(Archive(paths[0])) as archive:
-        if isinstance(source, Path):
-            with contextlib.closing(Archive(source, read_only=True)) as source_archive:
-                if source_archive.head_index == 0:
-                    raise InputError(f"archive={source} has no entries")
-                source_archive.connection.backup(archive.connection)
-        else:
+        if not isinstance(source, Path):
             archive.append_entries([create_genesis_entry(source, time.time())])
-        archive.refresh()
         write_file_durably(layout.job_path, _encode_job(read_job(archive)))
     for path in paths[1:]:
         sync_path(shutil.copyfile(paths[0], path))

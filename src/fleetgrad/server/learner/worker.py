@@ -18,7 +18,7 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
-from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive import Archive, open_replica_archive
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +77,7 @@ class _GuardedLearner:
 
 class StepWorker:
     def __init__(self, archive_path: Path, learner: Learner) -> None:
-        self._archive = Archive(archive_path, read_only=True)
+        self._archive = open_replica_archive(archive_path)
         self._learner = _GuardedLearner(learner)
         self._executor = ThreadPoolExecutor(1, "step")
         self._preparation: asyncio.Future[None] | None = None

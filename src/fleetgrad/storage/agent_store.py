@@ -1,0 +1,120 @@
+"""The enrolled devices of an archive. Every read is verified against `agent_checksums` and `revocations`."""
+
+from collections.abc import Collection, Sequence
+from typing import Literal
+
+from fleetgrad.coordinator.committed import AgentRecord
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.storage.archive_database import ArchiveDatabase, encode_json
+from fleetgrad.storage.archive_schema import AGENT_CHECKSUM
+
+_COLUMNS = "agents.agent_index, name, public_key, labels_json, is_revoked"
+_IS_INTACT = (
+    f"CASE WHEN name IS NOT NULL THEN checksum IS {AGENT_CHECKSUM} AND copy.agent_id IS agents.agent_id "
+    "AND copy.agent_index IS agents.agent_index AND is_revoked IS (agents.agent_index IN revocations) END"
+)
+_HAS_LABEL = " AND EXISTS (SELECT 1 FROM json_each(labels_json) WHERE key = ? AND value = ?)"
+
+
+def _create_record(index: int, name: str, public_key: bytes, labels_json: str, revoked: int) -> AgentRecord:
+    return AgentRecord(index, name, public_key, labels_json, bool(revoked))
+
+
+class AgentStore:
+    def __init__(self, database: ArchiveDatabase) -> None:
+        self._database = database
+
+    def add_devices(self, devices: Sequence[Device]) -> None:
+        connection, agent_ids = self._database.connection, [compute_agent_id(d.name) for d in devices]
+        self.find_agents("agent_id", agent_ids)  # a new checksum must not cover a damaged row
+        connection.executemany(
+            "INSERT INTO agents (agent_id, name, public_key, labels_json) VALUES (?, ?, ?, ?) "
+            "ON CONFLICT (agent_id) DO UPDATE SET public_key = excluded.public_key, "
+            "labels_json = excluded.labels_json WHERE name = excluded.name",
+            [
+                (i, d.name, d.public_key, encode_json(d.labels))
+                for i, d in zip(agent_ids, devices, strict=True)
+            ],
+        )
+        connection.execute(
+            f"INSERT INTO agent_checksums SELECT agent_index, agent_id, {AGENT_CHECKSUM} "
+            "FROM json_each(?) CROSS JOIN agents WHERE agent_id = value "
+            "ON CONFLICT (agent_id) DO UPDATE SET checksum = excluded.checksum",
+            (encode_json(agent_ids),),
+        )
+
+    def revoke_agents(self, agent_indexes: Sequence[int]) -> None:
+        condition = "WHERE agent_index IN (SELECT value FROM json_each(?))"
+        for statement in (
+            f"UPDATE agents SET is_revoked = 1 {condition}",
+            f"INSERT OR IGNORE INTO revocations SELECT agent_index FROM agent_checksums {condition}",
+        ):
+            self._database.connection.execute(statement, (encode_json(agent_indexes),))
+
+    def find_agents(
+        self, column: Literal["agent_id", "agent_index"], values: Sequence[int]
+    ) -> dict[int, AgentRecord]:
+        """Return the enrolled devices whose `column` is one of `values`, by that value."""
+        rows = self._database.fetch_rows(
+            f"SELECT value, {_IS_INTACT}, {_COLUMNS} FROM json_each(?) "
+            f"LEFT JOIN agents ON agents.{column} = value "
+            f"LEFT JOIN agent_checksums AS copy ON copy.{column} = value "
+            "WHERE coalesce(agents.agent_index, copy.agent_index) IS NOT NULL",
+            encode_json(values),
+        )
+        for value, is_intact, *_ in rows:
+            if not is_intact:
+                raise self._database.report_damage(f"table=agents fails its checksum at {column}={value}")
+        return {row[0]: _create_record(*row[2:]) for row in rows}
+
+    def find_revoked(self, agent_indexes: Collection[int]) -> set[int]:
+        rows = self._database.fetch_rows(
+            "SELECT value, value IN revocations AS is_listed, EXISTS (SELECT 1 FROM agents "
+            "INDEXED BY revoked_agents WHERE is_revoked AND agent_index = value) AS is_marked "
+            "FROM json_each(?) WHERE is_listed OR is_marked",
+            encode_json(list(agent_indexes)),
+        )
+        for index, is_listed, is_marked in rows:
+            if is_listed != is_marked:
+                raise self._database.report_damage(f"table=revocations contradicts agent_index={index}")
+        return {index for index, _, _ in rows}
+
+    def count_agents(self) -> tuple[int, int]:
+        """Return (enrolled_count, revoked_count). Agent indexes are dense from 1."""
+        [counts] = self._database.fetch_rows(
+            "SELECT (SELECT coalesce(max(agent_index), 0) FROM agents), "
+            "(SELECT count(*) FROM agents INDEXED BY revoked_agents WHERE is_revoked), "
+            "(SELECT coalesce(max(agent_index), 0) FROM agent_checksums), (SELECT count(*) FROM revocations)"
+        )
+        if counts[:2] != counts[2:]:
+            raise self._database.report_damage(f"table=agents has counts={counts[:2]}, expected {counts[2:]}")
+        return counts[0], counts[1]
+
+    def verify_agents(self, after_index: int = 0, last_index: int | None = None) -> None:
+        """Verify the rows in (`after_index`, `last_index`], by default up to the last one."""
+        last_index = self.count_agents()[0] if last_index is None else last_index
+        [(intact_count,)] = self._database.fetch_rows(
+            "SELECT count(*) FROM agents CROSS JOIN agent_checksums AS copy USING (agent_index) "
+            f"WHERE agent_index > ? AND agent_index <= ? AND {_IS_INTACT}",
+            after_index,
+            last_index,
+        )
+        if intact_count < last_index - after_index:
+            raise self._database.report_damage(
+                f"table=agents fails its checksum between agent_index={after_index} and {last_index}"
+            )
+
+    def list_agents(
+        self, labels: dict[str, str], revoked_only: bool, after_index: int, max_count: int
+    ) -> list[AgentRecord]:
+        """Return the first matches after `after_index`. The rows that do not match are verified too."""
+        conditions = " AND agent_index IN revocations" * revoked_only + _HAS_LABEL * len(labels)
+        rows = self._database.fetch_rows(
+            f"SELECT {_COLUMNS} FROM agents WHERE agent_index > ?{conditions} ORDER BY agent_index LIMIT ?",
+            after_index,
+            *[text for item in labels.items() for text in item],
+            max_count,
+        )
+        self.verify_agents(after_index, rows[-1][0] if len(rows) == max_count else None)
+        return [_create_record(*row) for row in rows]

@@ -1,0 +1,75 @@
+"""Queries on an archive's database, and the reporting of damage that they find."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NoReturn
+
+import msgspec
+
+from fleetgrad.errors import FleetgradError
+from fleetgrad.storage.archive_schema import open_database
+
+
+class DamagedArchiveError(FleetgradError, sqlite3.DatabaseError):
+    """The archive's content is wrong. A full or failing disk raises `sqlite3.OperationalError` instead."""
+
+
+def encode_json(value: Any) -> str:
+    """Return `value` as a text column, or as the argument of SQLite's `json_each`."""
+    return msgspec.json.encode(value, order="sorted").decode()
+
+
+def get_damage_report_path(archive_path: Path) -> Path:
+    """A reader creates this file to make the archiver verify the archive at once."""
+    return archive_path.with_name("damage-report")
+
+
+def _is_caused_by_content(error: Exception) -> bool:
+    # Invalid text has no error code, and a changed schema has the generic one.
+    error_code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
+    if isinstance(error, sqlite3.OperationalError):
+        return error_code == sqlite3.SQLITE_ERROR
+    return not isinstance(error, DamagedArchiveError | sqlite3.ProgrammingError)
+
+
+@contextlib.contextmanager
+def detect_damage() -> Iterator[None]:
+    """Convert the errors that corrupt content causes into `DamagedArchiveError`."""
+    try:
+        yield
+    except (sqlite3.DatabaseError, msgspec.DecodeError, UnicodeDecodeError) as error:
+        if not _is_caused_by_content(error):
+            raise
+        raise DamagedArchiveError(f"the archive is unreadable: {error}") from error
+
+
+class ArchiveDatabase:
+    """Outside a transaction each statement has its own snapshot, so one statement must read both copies."""
+
+    def __init__(self, path: Path, read_only: bool, reports_damage: bool) -> None:
+        self._report_path = get_damage_report_path(path) if reports_damage else None
+        try:
+            self.connection = open_database(path, read_only)
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            self._raise_converted_error(error)
+
+    def fetch_rows(self, statement: str, *parameters: Any) -> list[Any]:
+        # Fetching every row ends the read transaction, which would otherwise pin an old snapshot.
+        try:
+            return self.connection.execute(statement, parameters).fetchall()
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            self._raise_converted_error(error)
+
+    def _raise_converted_error(self, error: Exception) -> NoReturn:
+        if _is_caused_by_content(error):
+            raise self.report_damage(str(error)) from error
+        raise error
+
+    def report_damage(self, description: str) -> DamagedArchiveError:
+        """Return the error that the caller raises."""
+        if self._report_path is not None:
+            with contextlib.suppress(OSError):  # The daily verification finds the damage too.
+                self._report_path.touch()
+        return DamagedArchiveError(f"the archive is damaged: {description}")
