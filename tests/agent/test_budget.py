@@ -42,6 +42,18 @@ def test_budget_holds_in_every_sliding_hour(byte_budget, delay_seconds, loss, di
     assert 0 < controller.compute_max_hourly_bytes() <= byte_budget
 
 
+@pytest.mark.parametrize("byte_budget", [5000, 10_000, 30_000])
+@pytest.mark.parametrize("delay_seconds", [0.5, 20, 600])
+def test_budget_holds_when_the_network_duplicates_every_datagram(byte_budget, delay_seconds):
+    world = World()
+    world.change_blocks(40)
+    controller = Controller(world, delay_seconds=delay_seconds, loss=0.02, byte_budget=byte_budget)
+    draw_delays = controller.draw_delays
+    controller.draw_delays = lambda datagram: draw_delays(datagram) + draw_delays(datagram)
+    world.run_for(8 * HOUR)
+    assert byte_budget / 2 < controller.compute_max_hourly_bytes() <= byte_budget
+
+
 def test_meter_equals_the_bytes_on_the_link():
     world = World()
     controller = Controller(world, loss=0.1)

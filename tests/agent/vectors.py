@@ -154,7 +154,7 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
     part = UpdatePart(0, 119, update["policy_digest"], 1, 0, update["update"])
     replies = [
         Reply(COOKIE, schedule, True, 41, outcomes, part),
-        Reply(COOKIE, schedule, False, outcomes=(Outcome(42, OutcomeCode.STALE),)),
+        Reply(COOKIE, schedule, False, outcomes=(Outcome(42, OutcomeCode.STALE),), is_rolled_back=True),
         Refusal(RefusalReason.NO_QUORUM, COOKIE, 2500),
     ]
     request_vectors, reply_vectors = [], []

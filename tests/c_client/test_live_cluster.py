@@ -229,6 +229,16 @@ def test_stale_gradient_is_reported(enrol_device):
     assert line["outcome"] == "STALE"
 
 
+@pytest.mark.usefixtures("submissions")
+def test_rollback_is_reported_by_the_next_fetch_only(fleet, enrol_device):
+    device = enrol_device("rolled-back")
+    device.fetch_policy()
+    fleet.client.roll_back_policy(1, "test")
+    policies = [device.fetch_policy() for _ in range(2)]
+    assert [policy.is_rolled_back for policy in policies] == [True, False]
+    assert_latest_policy(fleet, policies[0])
+
+
 def test_incompatible_spec_is_reported(enrol_device):
     device = enrol_device("incompatible")
     device.identity = replace(device.identity, spec=replace(BASIS.spec, seed=1))

@@ -54,6 +54,7 @@ REPLIES = st.builds(
     | st.builds(
         messages.UpdatePart, U64, U64, generate_bytes(16), st.just(9), st.integers(0, 8), st.binary()
     ),
+    st.booleans(),
 )
 
 

@@ -176,6 +176,7 @@ static void check_reply(const char *vector) {
     }
     check_schedule(get_member(fields, "schedule"), &reply.schedule);
     CHECK(reply.is_address_validated == (*get_member(fields, "is_address_validated") == 't'));
+    CHECK(reply.is_rolled_back == (*get_member(fields, "is_rolled_back") == 't'));
     CHECK(reply.highest_sequence == get_unsigned(fields, "highest_sequence"));
     CHECK(!json_get_element(get_member(fields, "outcomes"), reply.outcome_count));
     for (size_t index = 0; index < reply.outcome_count; index++) {

@@ -8,6 +8,8 @@
 typedef struct {
     session_record *session;
     fg_download download;
+    uint64_t highest_version_seen;
+    bool is_rolled_back;
 } fetch_context;
 
 /* Ends the exchange when the download is complete or restarted, or no more replies are expected. */
@@ -16,7 +18,7 @@ static bool handle_part(void *argument, const fg_reply *reply, fg_request *reque
     if (!reply->has_part)
         exit_with_error("the reply to a fetch has no part: the device is REVOKED");
     const fg_update_header *header = &reply->part.header;
-    if (header->target_version < context->session->highest_version_seen)
+    if (header->target_version < context->highest_version_seen)
         return false;
     fg_status status = fg_add_part(&context->download, &reply->part);
     if (status == FG_TOO_LARGE)
@@ -24,7 +26,11 @@ static bool handle_part(void *argument, const fg_reply *reply, fg_request *reque
                         context->download.max_part_count);
     if (status != FG_OK)
         return false;
-    context->session->highest_version_seen = header->target_version;
+    context->highest_version_seen = header->target_version;
+    context->is_rolled_back |= reply->is_rolled_back;
+    /* Requests keep the old number until the fetch is complete, so a repeated command is told again. */
+    if (!context->is_rolled_back)
+        context->session->highest_version_seen = header->target_version;
 
     fg_fetch *requested = &request->fetch, missing = fg_plan_fetch(&context->download);
     int end_part = requested->first_part + requested->part_count;
@@ -44,7 +50,7 @@ static void download_update(udp_connection *connection, fetch_context *context) 
         exchange_request(connection, &request, handle_part, context);
 }
 
-size_t fetch_policy(udp_connection *connection) {
+fetch_result fetch_policy(udp_connection *connection) {
     const fg_model *model = &connection->device->model;
     policy_record *policy = connection->store->policy;
     fetch_context context = {.session = connection->store->session};
@@ -54,6 +60,7 @@ size_t fetch_policy(udp_connection *connection) {
     bool *is_part_received = allocate_zeroed(max_part_count, sizeof(bool));
     if (context.session->highest_version_seen < policy->version)
         context.session->highest_version_seen = policy->version;
+    context.highest_version_seen = context.session->highest_version_seen;
 
     for (uint64_t base_version = policy->version;; base_version = 0) {
         fg_init_download(&context.download, base_version, data, is_part_received, max_part_count);
@@ -68,11 +75,11 @@ size_t fetch_policy(udp_connection *connection) {
                             " does not match its policy_digest",
                             header->target_version);
     }
-    policy->version = header->target_version;
+    policy->version = context.session->highest_version_seen = header->target_version;
     save_session(connection->store);
     if (header->base_version != header->target_version)
         save_policy(connection->store);
     free(data);
     free(is_part_received);
-    return header->part_count;
+    return (fetch_result){header->part_count, context.is_rolled_back};
 }

@@ -92,13 +92,14 @@ static float *compute_action(const fg_model *model, const float *parameters, con
     return action;
 }
 
-static void print_policy(const fg_model *model, const policy_record *policy, size_t part_count,
+static void print_policy(const fg_model *model, const policy_record *policy, fetch_result result,
                          const float *action) {
     uint8_t digest[FG_HASH_SIZE];
     char hexadecimal[2 * FG_HASH_SIZE + 1];
     fg_compute_policy_digest(model, policy->coefficients, digest);
     printf("{\"version\": %" PRIu64 ", \"policy_digest\": \"%s\", \"part_count\": %zu", policy->version,
-           sodium_bin2hex(hexadecimal, sizeof hexadecimal, digest, sizeof digest), part_count);
+           sodium_bin2hex(hexadecimal, sizeof hexadecimal, digest, sizeof digest), result.part_count);
+    printf(", \"is_rolled_back\": %s", result.is_rolled_back ? "true" : "false");
     size_t value_count = !action ? 0 : model->spec.is_discrete ? 1 : model->spec.action_size;
     for (size_t index = 0; index < value_count; index++)
         printf("%s%.9g", index ? ", " : ", \"action\": [", action[index]);
@@ -116,14 +117,14 @@ static int run_fetch(udp_connection *connection, const command_options *options)
     float *parameters = allocate_zeroed(model->parameter_count, sizeof(float));
     int64_t *workspace = allocate_zeroed(model->spec.block_count, sizeof(int64_t));
 
-    size_t part_count = fetch_policy(connection);
+    fetch_result result = fetch_policy(connection);
     if (fg_reconstruct_parameters(model, policy->coefficients, initial_parameters, workspace, parameters) !=
         FG_OK)
         exit_with_error("%s does not match initial_weights_digest", options->initial_parameters_path);
     float *action = observation ? compute_action(model, parameters, observation) : NULL;
     if (options->parameters_path)
         replace_file(options->parameters_path, parameters, model->parameter_count * sizeof(float));
-    print_policy(model, policy, part_count, action);
+    print_policy(model, policy, result, action);
 
     free(action);
     free(workspace);

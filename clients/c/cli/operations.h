@@ -4,8 +4,13 @@
 
 #include "connection.h"
 
-/* Downloads, verifies and saves the latest policy. Returns the part count of its update. */
-size_t fetch_policy(udp_connection *connection);
+typedef struct {
+    size_t part_count;
+    bool is_rolled_back; /* A rollback was committed since the last completed fetch. */
+} fetch_result;
+
+/* Downloads, verifies and saves the latest policy. */
+fetch_result fetch_policy(udp_connection *connection);
 
 /* Submits gradient[parameter_count] unless it is the saved submission, then prints and returns its terminal
  * outcome. An undecided submission of another gradient is completed and printed first. */

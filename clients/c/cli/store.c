@@ -73,6 +73,9 @@ void open_store(state_store *store, const char *directory, const provisioning *d
     store->policy_size = sizeof *store->policy + device->model.coefficient_count * sizeof(int32_t);
     store->session = load_record(store->session_path, sizeof *store->session, &owner);
     store->policy = load_record(store->policy_path, store->policy_size, &owner);
+    /* Only a misused key takes the counter this far. With a new key it must start again. */
+    if (store->session->last_counter > UINT32_MAX / 2)
+        store->session->last_counter = 0;
 }
 
 void save_session(state_store *store) {

@@ -35,7 +35,7 @@ static uint32_t allocate_sequence(udp_connection *connection, fg_schedule *sched
     exchange_request(connection, &(fg_request){.recovers_sequence = true}, copy_reply, &reply);
     *schedule = reply.schedule;
     uint64_t sequence = (uint64_t)session->last_sequence + 1;
-    if (reply.highest_sequence >= sequence)
+    if (reply.highest_sequence >= sequence || sequence > UINT32_MAX)
         sequence = (uint64_t)reply.highest_sequence + SKIPPED_SEQUENCE_COUNT + 1;
     if (sequence > UINT32_MAX)
         exit_with_error("sequence=%" PRIu64 " exceeds 32 bits", sequence);

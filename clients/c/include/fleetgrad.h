@@ -186,6 +186,7 @@ typedef struct {
     uint8_t cookie[FG_COOKIE_SIZE];
     uint32_t refusal_value;
     bool is_address_validated, has_part;
+    bool is_rolled_back; /* Stop acting on every version up to the request's highest_version_seen. */
     uint32_t highest_sequence;
     fg_schedule schedule;
     uint8_t outcome_count;

@@ -12,7 +12,8 @@ enum {
 };
 enum {
     HAS_PART = 1,
-    ADDRESS_VALIDATED = 2
+    ADDRESS_VALIDATED = 2,
+    ROLLED_BACK = 4
 };
 
 fg_status fg_create_submission(const fg_model *model, uint32_t sequence, uint64_t base_version,
@@ -116,6 +117,7 @@ static bool read_served_reply(fg_reader *reader, fg_reply *reply) {
     uint64_t flags = fg_read_integer(reader, 1);
     reply->has_part = flags & HAS_PART;
     reply->is_address_validated = flags & ADDRESS_VALIDATED;
+    reply->is_rolled_back = flags & ROLLED_BACK;
     reply->highest_sequence = (uint32_t)fg_read_integer(reader, 4);
     if (!read_schedule(reader, &reply->schedule))
         return false;

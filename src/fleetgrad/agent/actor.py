@@ -31,6 +31,7 @@ class Actor:
     A gradient needs a batch of episodes under one policy, so for `episode_count` episodes the actor explores
     under the policy that was installed when the first began. It uses the latest policy without exploration if
     `episode_count` is 0, and while a gradient of that policy waits for a slot, as on an offline controller.
+    A rollback discards the batch at the next step.
     """
 
     def __init__(self, basis: BlockBasis, episode_count: int, discount: float) -> None:
@@ -56,6 +57,8 @@ class Actor:
                 f"observation has shape {np.shape(observation)}, expected ({spec.observation_size},)"
             )
         is_episode_start, self._is_episode_start = self._is_episode_start, False
+        if policy is None or (self._policy and self._policy.version < policy.min_valid_version):
+            self._batch = []
         if policy is None:
             return None
         if not self._batch:

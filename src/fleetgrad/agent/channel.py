@@ -30,6 +30,12 @@ from fleetgrad.protocol.messages import (
 )
 
 _MAX_REPLY_SIZE_WITHOUT_PART = 200
+_REFUSAL_SIZE = 54
+_MAX_COPY_COUNT = 2
+"""The budget holds if the network delivers each datagram at most this often, within one timeout."""
+_MAX_COUNTER = 2**32 - 1
+_MAX_RESTORED_COUNTER = _MAX_COUNTER // 2
+"""Only a misused key takes the counter past this. With a new key it must start again, or it would run out."""
 _REJECTED_COOKIE_COUNT_FOR_PADDING = 2
 _PERMANENT_REASONS = (RefusalReason.INCOMPATIBLE, RefusalReason.MALFORMED, RefusalReason.REVOKED)
 
@@ -74,6 +80,8 @@ class Channel:
         self._agent_id = compute_agent_id(identity.name)
         self._keys = SessionKeys.derive_for_agent(identity.private_key, identity.server_public_key)
         self._overhead = overhead
+        self._replay_refusal_bytes = _MAX_COPY_COUNT * (_REFUSAL_SIZE + overhead.per_datagram)
+        """What a duplicate of a request can cause."""
         self._sent: dict[bytes, SentRequest] = {}
         self._counter = 0
         self._cookie = EMPTY_COOKIE
@@ -94,13 +102,14 @@ class Channel:
         self, request: Request, base: Policy | None, byte_limit: float, now: float
     ) -> Transmission | None:
         """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
-        request.counter, request.cookie = (self._counter + 1) % 2**32, self._cookie
+        request.counter, request.cookie = (self._counter + 1) & _MAX_COUNTER, self._cookie
         plaintext = encode_request(request)
         reserved_bytes = _MAX_REPLY_SIZE_WITHOUT_PART + self._overhead.per_datagram
         if request.fetch is not None:
             reserved_bytes = request.fetch.part_count * self.max_part_bytes
             if self.pads_fetches:
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
+        reserved_bytes = _MAX_COPY_COUNT * reserved_bytes + self._replay_refusal_bytes
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
         if self.meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
             return None
@@ -135,11 +144,15 @@ class Channel:
             sent.timeout_time = math.inf
             self._update_link(sent, reply, now)
             self._update_cookie(sent, reply)
-        self._release_bytes(sent, min(received_bytes, sent.reserved_bytes))
+        self._release_bytes(sent, min(_MAX_COPY_COUNT * received_bytes, sent.reserved_bytes))
+        duplicate_bytes = (_MAX_COPY_COUNT - 1) * received_bytes
         if part is not None:
             sent.received_parts.add(part.part_index)
         if len(sent.received_parts) >= len(list_sent_parts(sent.request, reply)):
             self._release_bytes(self._sent.pop(nonce), sent.reserved_bytes)
+            duplicate_bytes += self._replay_refusal_bytes
+        release_time = min(now + self.link.timeout_seconds, sent.sent_time + MAX_ROUND_TRIP_SECONDS)
+        self.meter.reserve_until(duplicate_bytes, release_time)
         return sent, reply
 
     def expire_requests(self, now: float) -> None:
@@ -155,6 +168,8 @@ class Channel:
         if isinstance(reply, Reply):
             self._counter_at_link_event = max(self._counter_at_link_event, sent.request.counter)
             self.link.record_success(sent.replica_index, now)
+        elif (reply.reason, reply.value) == (RefusalReason.REPLAYED, _MAX_COUNTER):
+            self.link.suspend_until(now + HOUR_SECONDS)  # only a new key helps
         elif reply.reason in (RefusalReason.ADDRESS_UNVALIDATED, RefusalReason.REPLAYED):
             self.link.record_success(sent.replica_index, now)
         else:
@@ -191,7 +206,8 @@ class Channel:
         }
 
     def restore(self, document: Document, now: float) -> None:
-        self._counter, self._cookie = document["counter"], bytes.fromhex(document["cookie"])
+        self._counter = document["counter"] if document["counter"] <= _MAX_RESTORED_COUNTER else 0
+        self._cookie = bytes.fromhex(document["cookie"])
         if document["round_trip_seconds"] is not None:
             self.link.record_round_trip(document["round_trip_seconds"])
         self.meter.restore(document["meter"], now, now + MAX_ROUND_TRIP_SECONDS)

@@ -129,9 +129,9 @@ class Agent:
         self._submitter.resume_deferred_slot()
         if sent.request.recovers_sequence:
             self._outbox.recover_sequence(reply.highest_sequence)
+        if sent.request.fetch is not None or reply.is_rolled_back:
+            self._update_policy(sent, reply, now)
         self._handle_outcomes(sent, reply, now)
-        if sent.request.fetch is not None:
-            self._handle_fetch_reply(sent, reply, now)
 
     def _handle_outcomes(self, sent: SentRequest, reply: Reply, now: float) -> None:
         unresolved_count = self.unresolved_count
@@ -146,9 +146,14 @@ class Agent:
         if self.unresolved_count < unresolved_count:
             self._save_session(now)
 
-    def _handle_fetch_reply(self, sent: SentRequest, reply: Reply, now: float) -> None:
+    def _update_policy(self, sent: SentRequest, reply: Reply, now: float) -> None:
         previous_version = self.policy.version if self.policy else -1
-        self._fetcher.handle_reply(sent, reply, now)
+        is_new_rollback = reply.is_rolled_back and self._sync.record_rollback(sent.request, reply.part)
+        if sent.request.fetch is not None:
+            self._fetcher.handle_reply(sent, reply, now)
+        elif is_new_rollback:
+            self._fetcher.schedule_refetch(now)
+        self._sync.uninstall_invalid_policy()  # only now, so that a rollback of one part needs no fallback
         if self._persistence is not None:
             self._persistence.save_policies()
         if self.policy is not None and self.policy.version > previous_version:

@@ -54,8 +54,13 @@ class Fetcher:
         if sync.download is not None and sync.download is not previous_download:
             retry_time = now + self._link.timeout_seconds - (self._link.round_trip_seconds or 0.0)
             sync.download.expect_parts(list_sent_parts(sent.request, reply), retry_time)
-        elif previous_download is not None and sync.download is None and previous_download.is_long:
-            self._refetch_time = now
+        elif previous_download is not None and sync.download is None:
+            is_rolled_back = sync.verified.version < sync.min_valid_version
+            if previous_download.is_long or is_rolled_back:
+                self.schedule_refetch(now)
+
+    def schedule_refetch(self, now: float) -> None:
+        self._refetch_time = now
 
     def handle_refusal(self, sent: SentRequest, now: float) -> None:
         fetch, download = sent.request.fetch, self._sync.download
@@ -76,7 +81,9 @@ class Fetcher:
         if not self._sender.send_fetch(Fetch(base.version, part_count=part_count), base, now):
             self._refetch_time = now + BUDGET_RETRY_SECONDS
         elif planner.schedule is None or self._link.timeout_seconds < planner.window_seconds / 4:
-            self._refetch_time = now + min(self._link.timeout_seconds, _MAX_PROBE_INTERVAL_SECONDS)
+            # Once the link is known to be slow, more probes would only bring the same parts again.
+            interval_seconds = max(_MAX_PROBE_INTERVAL_SECONDS, (self._link.round_trip_seconds or 0.0) / 2)
+            self._refetch_time = now + min(self._link.timeout_seconds, interval_seconds)
 
     def _continue_download(self, now: float) -> None:
         download = self._sync.download

@@ -1,5 +1,6 @@
 """The byte budget over any sliding hour."""
 
+import heapq
 import math
 
 from fleetgrad.agent.store import Document
@@ -11,7 +12,7 @@ _BUCKET_SECONDS = 10
 class ByteMeter:
     """Counts bytes of the last hour, and bytes reserved for replies that may still arrive.
 
-    A request is sent only if it and its largest possible reply fit. Every byte of any hour was then either
+    A request is sent only if it and all that it may cause fit. Every byte of any hour was then either
     counted or reserved at the last transmission in that hour, so the budget holds whatever the delays are.
     """
 
@@ -19,12 +20,20 @@ class ByteMeter:
         self.reserved_bytes = 0
         self._buckets: dict[int, int] = {}
         """Bytes by the end time of their bucket."""
+        self._releases: list[tuple[float, int]] = []
+        """A heap of (time, reserved bytes that are released then)."""
+
+    def reserve_until(self, byte_count: int, time: float) -> None:
+        self.reserved_bytes += byte_count
+        heapq.heappush(self._releases, (time, byte_count))
 
     def record_bytes(self, byte_count: int, time: float) -> None:
         end_time = math.ceil(time / _BUCKET_SECONDS) * _BUCKET_SECONDS
         self._buckets[end_time] = self._buckets.get(end_time, 0) + byte_count
 
     def get_committed_bytes(self, now: float) -> int:
+        while self._releases and self._releases[0][0] <= now:
+            self.reserved_bytes -= heapq.heappop(self._releases)[1]
         start_time = now - HOUR_SECONDS
         while self._buckets and (oldest_time := min(self._buckets)) < start_time:
             del self._buckets[oldest_time]

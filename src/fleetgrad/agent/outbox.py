@@ -6,11 +6,10 @@ from dataclasses import dataclass
 
 from fleetgrad.agent.store import Document
 from fleetgrad.protocol.codec import decode_submission, encode_submission
-from fleetgrad.protocol.messages import MAX_QUERIES_PER_REQUEST, Query, Submission
+from fleetgrad.protocol.messages import MAX_QUERIES_PER_REQUEST, MAX_SEQUENCE, Query, Submission
 
 MAX_IN_FLIGHT = 16
 """A link of 600 s each way keeps about eight submissions unresolved."""
-_MAX_SEQUENCE = 2**32 - 1
 _MAX_UNANSWERED_COUNT = 4
 
 
@@ -39,7 +38,7 @@ class Outbox:
     @property
     def has_capacity(self) -> bool:
         """False also while a submission is paused or never arrives: another one would do the same."""
-        if self.needs_recovery or len(self.items) >= MAX_IN_FLIGHT or self.next_sequence > _MAX_SEQUENCE:
+        if self.needs_recovery or len(self.items) >= MAX_IN_FLIGHT or self.next_sequence > MAX_SEQUENCE:
             return False
         return not any(
             item.is_paused or item.unanswered_count > _MAX_UNANSWERED_COUNT for item in self.items.values()
@@ -53,11 +52,12 @@ class Outbox:
             submission, submission.compute_digest(), target_round, -math.inf, query_time
         )
         self.next_sequence += 1
+        self.needs_recovery |= self.next_sequence > MAX_SEQUENCE
         return submission
 
     def recover_sequence(self, highest_sequence: int) -> None:
         """Continue after the coordinator's highest number, and after those that may still be in flight."""
-        if highest_sequence >= self.next_sequence:
+        if highest_sequence >= self.next_sequence or self.next_sequence > MAX_SEQUENCE:
             self.next_sequence = highest_sequence + MAX_IN_FLIGHT + 1
         self.needs_recovery = False
 

@@ -6,6 +6,7 @@ checkpoint-0, -1   a whole policy: when those differences have grown, alternatel
 """
 
 from base64 import b64decode, b64encode
+from dataclasses import replace
 
 from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
@@ -49,6 +50,7 @@ class Persistence:
         sync, download = self._sync, self._sync.download
         progress = (
             sync.highest_version_seen,
+            sync.min_valid_version,
             sync.verified.version,
             sync.installed.version if sync.installed else -1,
             download.parts.count(None) // MAX_PARTS_PER_REQUEST if download else -1,
@@ -63,6 +65,7 @@ class Persistence:
         document = {
             "owner": self._owner,
             "highest_version_seen": sync.highest_version_seen,
+            "min_valid_version": sync.min_valid_version,
             "checkpoint_index": index,
             "checkpoint_digest": checkpoint.coefficients.digest.hex(),
             "verified": _encode_policy(sync.verified, checkpoint),
@@ -75,6 +78,7 @@ class Persistence:
     def _restore_policies(self, document: Document) -> None:
         sync, index = self._sync, document["checkpoint_index"]
         sync.highest_version_seen = document["highest_version_seen"]
+        sync.min_valid_version = document.get("min_valid_version", 0)  # release 0.1.0 did not write it
         checkpoint = sync.initial
         if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
             if stored := self._store.read(f"checkpoint-{index}"):
@@ -84,7 +88,8 @@ class Persistence:
         self._checkpoint, self._checkpoint_index = checkpoint, index
         sync.verified = self._decode_policy(document["verified"], checkpoint)
         if document["installed"]:
-            sync.installed = self._decode_policy(document["installed"], sync.verified)
+            installed = self._decode_policy(document["installed"], sync.verified)
+            sync.installed = replace(installed, min_valid_version=sync.min_valid_version)
         if download := document["download"]:
             sync.download = Download(
                 self._decode_policy(download["base"], sync.verified),

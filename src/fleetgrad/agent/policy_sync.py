@@ -6,13 +6,15 @@ from dataclasses import dataclass, field
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update
-from fleetgrad.protocol.messages import LATEST_VERSION, MAX_PARTS_PER_REQUEST, Fetch, UpdatePart
+from fleetgrad.protocol.messages import LATEST_VERSION, MAX_PARTS_PER_REQUEST, Fetch, Request, UpdatePart
 
 
 @dataclass(frozen=True)
 class Policy:
     version: int
     coefficients: Coefficients
+    min_valid_version: int = 0
+    """Earlier versions may have been rolled back, and must no longer act."""
 
 
 @dataclass
@@ -58,11 +60,23 @@ class PolicySync:
         self.verified = self.initial
         """The newest complete policy. Updates are requested against it."""
         self.installed: Policy | None = None
-        """The policy in use: the newest that was complete while no newer head was known."""
+        """The policy in use: the newest that was complete while no newer head was known, until a rollback."""
         self.head_round: int | None = None
         """The last round in which the installed policy was the head, if known."""
         self.highest_version_seen = 0
+        self.min_valid_version = 0
         self.download: Download | None = None
+
+    def record_rollback(self, request: Request, part: UpdatePart | None) -> bool:
+        """Take a reply that reports a rollback. Return True if it invalidates a further version."""
+        version = max(request.highest_version_seen + 1, part.target_version if part else 0)
+        is_new = version > self.min_valid_version
+        self.min_valid_version = max(self.min_valid_version, version)
+        return is_new
+
+    def uninstall_invalid_policy(self) -> None:
+        if self.installed is not None and self.installed.version < self.min_valid_version:
+            self.installed = self.head_round = None
 
     def add_part(self, part: UpdatePart, fetch: Fetch, requested_base: Policy, round_index: int) -> None:
         """Take one part of the reply to `fetch`, and install its policy if it is complete and the newest."""
@@ -100,13 +114,13 @@ class PolicySync:
             self.verified = self.initial  # the local base is wrong: start again from version 0
             return
         self.verified = Policy(download.target_version, coefficients)
-        if download.target_version < self.highest_version_seen:
+        if download.target_version < max(self.highest_version_seen, self.min_valid_version):
             return
         if self.installed is None or self.installed.version < download.target_version:
             self.head_round = download.head_round
         elif download.head_round is not None:
             self.head_round = max(download.head_round, self.head_round or 0)
-        self.installed = self.verified
+        self.installed = Policy(download.target_version, coefficients, self.min_valid_version)
 
     def _apply_update(self, base: Coefficients, data: bytes) -> Coefficients | None:
         try:

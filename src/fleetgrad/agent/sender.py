@@ -10,13 +10,15 @@ from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, Fetch, Request, S
 
 BUDGET_RETRY_SECONDS = 60.0
 
-# How much of the budget each kind of request may fill. The rest absorbs duplicated datagrams.
-_SUBMISSION_SHARE = 0.95
-_FETCH_SHARE = 0.9
+# How much of the budget each kind of request may fill.
+_SUBMISSION_SHARE = 1.0
+_FETCH_SHARE = 0.95
 _PACING_SHARE = 0.85
 _PACING_SECONDS = 900.0
 _RESERVABLE_SHARE = 0.2
 """Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
+_SPARE_PART_COUNT_FOR_TWO = 5
+"""An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
 
 class Sender:
@@ -44,8 +46,11 @@ class Sender:
         if self._channel.pads_fetches:
             return 1
         spare_bytes = self._byte_budget - self._channel.meter.get_committed_bytes(now)
-        part_count = int(_RESERVABLE_SHARE * spare_bytes / self._channel.max_part_bytes)
-        return min(max(part_count, 1), MAX_PARTS_PER_REQUEST)
+        spare_part_count = spare_bytes / self._channel.max_part_bytes
+        min_part_count = 2 if spare_part_count >= _SPARE_PART_COUNT_FOR_TWO else 1
+        if self._channel.link.has_outage:
+            return min_part_count  # the reservations of lost probes would add up
+        return min(max(int(_RESERVABLE_SHARE * spare_part_count), min_part_count), MAX_PARTS_PER_REQUEST)
 
     def is_over_pace(self, now: float) -> bool:
         """True if the recent rate would exhaust the budget before the end of an hour."""

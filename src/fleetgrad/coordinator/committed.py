@@ -1,6 +1,6 @@
 """The read interface to committed state, which `storage.archive.Archive` implements."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Generator, Iterator, Sequence
 from typing import NamedTuple, Protocol
 
 from fleetgrad.coordinator.entries import Entry, Round
@@ -41,4 +41,8 @@ class CommittedState(Protocol):
     def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
         """Return those of the (agent_index, sequence) `keys` that have a decision."""
 
-    def get_highest_sequence(self, agent_index: int) -> int: ...
+    def iterate_sequences(self, agent_index: int) -> Generator[int, None, None]:
+        """Yield the agent's decided sequence numbers, highest first. Close it to end the read."""
+
+    def find_rollback_version(self) -> int:
+        """Return the version that the latest rollback or restore created, or 0. It scans all versions."""

@@ -10,16 +10,19 @@ Step 2 is what makes a served version the latest committed one. Times are in fle
 """
 
 import hashlib
+import heapq
 import hmac
 import os
 from collections import Counter
 from collections.abc import Callable
+from contextlib import closing
 from dataclasses import dataclass
 
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import Enrolment, Revocation, Round
+from fleetgrad.coordinator.entries import Enrolment, Revocation, Rollback, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate, PendingSubmissions
+from fleetgrad.coordinator.sequences import find_recovery_sequence
 from fleetgrad.coordinator.sessions import Session, SessionCache
 from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan
 from fleetgrad.coordinator.updates import UpdateSource
@@ -81,6 +84,7 @@ class Gateway:
     def __init__(self, committed: CommittedState, server_private_key: bytes) -> None:
         self._committed = committed
         self._applied_index = committed.state.head_index
+        self._rollback_version = committed.find_rollback_version()
         self._sessions = SessionCache(committed, server_private_key)
         self._slots = SlotAssigner(server_private_key)
         self._cookie_hasher = hashlib.blake2b(
@@ -177,6 +181,8 @@ class Gateway:
                 case Round(manifest=manifest):
                     for key in decode_manifest_table(manifest)[["agent_index", "sequence"]].tolist():
                         self.pending.remove(*key)
+                case Rollback(step=step):
+                    self._rollback_version = max(self._rollback_version, step.version)
                 case Enrolment(devices=devices):
                     for device in devices:
                         self._sessions.evict(compute_agent_id(device.name))
@@ -220,11 +226,12 @@ class Gateway:
             outcomes.append(outcome)
         schedule = self._create_schedule(session, now)
         reply = Reply(exchange.cookie, schedule, exchange.is_address_validated, outcomes=tuple(outcomes))
+        reply.is_rolled_back = request.highest_version_seen < self._rollback_version
         if request.recovers_sequence:
-            reply.highest_sequence = max(
-                self._committed.get_highest_sequence(session.agent_index),
-                self.pending.get_highest_sequence(session.agent_index),
-            )
+            held_sequences = self.pending.list_sequences(session.agent_index)
+            with closing(self._committed.iterate_sequences(session.agent_index)) as decided_sequences:
+                used_sequences = heapq.merge(held_sequences, decided_sequences, reverse=True)
+                reply.highest_sequence = find_recovery_sequence(used_sequences)
         self._send_reply(exchange, reply)
 
     def _send_reply(self, exchange: Exchange, reply: Reply) -> None:

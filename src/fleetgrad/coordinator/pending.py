@@ -45,8 +45,9 @@ class PendingSubmissions:
             return None
         return sorted(queue).index(sequence)
 
-    def get_highest_sequence(self, agent_index: int) -> int:
-        return max(self._queues.get(agent_index, ()), default=0)
+    def list_sequences(self, agent_index: int) -> list[int]:
+        """Return the agent's held sequence numbers, highest first."""
+        return sorted(self._queues.get(agent_index, ()), reverse=True)
 
     def remove(self, agent_index: int, sequence: int) -> None:
         queue = self._queues.get(agent_index)

@@ -36,7 +36,7 @@ _OUTCOME = struct.Struct("<IBQ")
 _PART_HEADER = struct.Struct("<QQ16sHH")
 
 _HAS_FETCH, _HAS_SUBMISSION, _WAITS_FOR_OUTCOME, _RECOVERS_SEQUENCE = 1, 2, 4, 8
-_HAS_PART, _ADDRESS_VALIDATED = 1, 2
+_HAS_PART, _ADDRESS_VALIDATED, _ROLLED_BACK = 1, 2, 4
 _STATUS_SERVED = 0
 
 
@@ -161,7 +161,9 @@ def encode_reply(reply: Reply | Refusal) -> bytes:
     data = _REPLY_HEADER.pack(
         _STATUS_SERVED,
         reply.cookie,
-        _HAS_PART * (part is not None) | _ADDRESS_VALIDATED * reply.is_address_validated,
+        _HAS_PART * (part is not None)
+        | _ADDRESS_VALIDATED * reply.is_address_validated
+        | _ROLLED_BACK * reply.is_rolled_back,
         reply.highest_sequence,
         schedule.round_index,
         schedule.round_milliseconds,
@@ -211,7 +213,8 @@ def _read_reply(reader: _Reader) -> Reply:
         part = UpdatePart(
             base_version, target_version, digest, part_count, part_index, reader.read_remainder()
         )
-    return Reply(cookie, schedule, bool(flags & _ADDRESS_VALIDATED), highest_sequence, outcomes, part)
+    is_address_validated, is_rolled_back = bool(flags & _ADDRESS_VALIDATED), bool(flags & _ROLLED_BACK)
+    return Reply(cookie, schedule, is_address_validated, highest_sequence, outcomes, part, is_rolled_back)
 
 
 def decode_reply(data: bytes) -> Reply | Refusal:

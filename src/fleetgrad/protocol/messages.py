@@ -14,6 +14,7 @@ MAX_QUERIES_PER_REQUEST = 4
 MAX_BLOCKS_PER_SUBMISSION = 2
 SCHEDULED_SLOT_COUNT = 24
 SUBMISSION_DIGEST_SIZE = 8
+MAX_SEQUENCE = 2**32 - 1
 COOKIE_SIZE = 8
 EMPTY_COOKIE = bytes(COOKIE_SIZE)
 LATEST_VERSION = 0
@@ -146,6 +147,8 @@ class Reply:
     highest_sequence: int = 0
     outcomes: tuple[Outcome, ...] = ()
     part: UpdatePart | None = None
+    is_rolled_back: bool = False
+    """A rollback was committed after the request's `highest_version_seen`."""
 
 
 @dataclass(slots=True)
