@@ -6,10 +6,11 @@ import numpy as np
 import pytest
 
 from fleetgrad.agent.policy_sync import Policy, PolicySync
+from fleetgrad.coordinator.entries import OperatorPause
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.updates import UpdateSource
 from fleetgrad.policy.update_codec import encode_update
-from fleetgrad.protocol.messages import Fetch, Reply
+from fleetgrad.protocol.messages import Fetch, OutcomeCode, Reply
 from tests.agent.harness import HOUR, SMALL_SPEC, SPEC, Controller, World
 
 
@@ -65,6 +66,30 @@ def test_catch_up_over_all_blocks_stays_inside_the_budget(
     assert controller.sum_bytes(start_time) < 1.45 * update_size
     world.run_until(lambda: controller.count_applied() > applied_count + 1, 2 * HOUR, 10)
     assert controller.compute_max_hourly_bytes() <= byte_budget
+
+
+def test_version_0_arrives_in_the_first_round_trip():
+    world = World()
+    world.commit_entry(OperatorPause("test"))
+    controller = Controller(world, delay_seconds=600, jitter=0)
+    wait_for_version(controller, 0, 1201)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_gradient_follows_a_long_download_without_another_round_trip(seed):
+    """One round trip brings the first parts, and a second the rest together with a version that is fresh."""
+    world = World()
+    controller = Controller(world, delay_seconds=500, seed=seed)
+    world.run_for(2 * HOUR)
+    controller.stop_agent()
+    world.run_for(HOUR)
+    world.change_blocks(20)
+    sequence = max(controller.transmitted)[0]
+    controller.start_agent()
+    world.run_until(lambda: max(controller.transmitted)[0] > sequence, 2700, 10)
+    world.run_for(HOUR)
+    codes = {key[0]: outcome.code for key, outcome in controller.outcomes}
+    assert codes[sequence + 1] == OutcomeCode.APPLIED
 
 
 def test_download_resumes_after_restarts_and_on_another_replica():

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS, Link
 from fleetgrad.agent.meter import HOUR_SECONDS, ByteMeter
-from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.policy_sync import Download, Policy
 from fleetgrad.agent.store import Document
 from fleetgrad.protocol.codec import DecodeError, decode_reply, encode_request
 from fleetgrad.protocol.envelope import (
@@ -31,6 +31,8 @@ from fleetgrad.protocol.messages import (
 
 _MAX_REPLY_SIZE_WITHOUT_PART = 200
 _REFUSAL_SIZE = 54
+_FIRST_FETCH_SIZE = 134
+"""That of a reply with an empty update, so that version 0 needs no round trip for a cookie."""
 _MAX_COPY_COUNT = 2
 """The budget holds if the network delivers each datagram at most this often, within one timeout."""
 _MAX_COUNTER = 2**32 - 1
@@ -62,8 +64,8 @@ class Transmission(NamedTuple):
 @dataclass(slots=True)
 class SentRequest:
     request: Request
-    base: Policy | None
-    """The policy that the request's fetch names as its base."""
+    base: Policy | Download | None
+    """The policy that the request's fetch names as its base, or the download that will give it."""
     replica_index: int
     sent_time: float
     timeout_time: float
@@ -99,7 +101,7 @@ class Channel:
         return self._rejected_cookie_count >= _REJECTED_COOKIE_COUNT_FOR_PADDING
 
     def seal_request(
-        self, request: Request, base: Policy | None, byte_limit: float, now: float
+        self, request: Request, base: Policy | Download | None, byte_limit: float, now: float
     ) -> Transmission | None:
         """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
         request.counter, request.cookie = (self._counter + 1) & _MAX_COUNTER, self._cookie
@@ -109,6 +111,8 @@ class Channel:
             reserved_bytes = request.fetch.part_count * self.max_part_bytes
             if self.pads_fetches:
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
+            elif self._cookie == EMPTY_COOKIE:
+                plaintext = plaintext.ljust(_FIRST_FETCH_SIZE - REQUEST_OVERHEAD, b"\0")
         reserved_bytes = _MAX_COPY_COUNT * reserved_bytes + self._replay_refusal_bytes
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
         if self.meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:

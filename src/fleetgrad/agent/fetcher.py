@@ -5,9 +5,9 @@ import math
 from fleetgrad.agent.channel import SentRequest, list_sent_parts
 from fleetgrad.agent.link import Link
 from fleetgrad.agent.planner import SlotPlanner
-from fleetgrad.agent.policy_sync import PolicySync
+from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
-from fleetgrad.protocol.messages import Fetch, Reply
+from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, Fetch, Reply
 
 _MAX_PROBE_INTERVAL_SECONDS = 300.0
 _MAX_FETCH_INTERVAL_SECONDS = 3600.0
@@ -27,6 +27,8 @@ class Fetcher:
         """When to ask for the latest policy outside the plan: at the start, after a failure, and hourly."""
         self._download_resume_time = -math.inf
         self._last_refetch_time = -math.inf
+        self._early_replies: list[tuple[SentRequest, Reply]] = []
+        """Replies that arrived before the end of the download that is their base."""
 
     @property
     def next_send_time(self) -> float:
@@ -50,7 +52,13 @@ class Fetcher:
         if reply.part is None or fetch is None or sent.base is None:
             return
         previous_download = sync.download
-        sync.add_part(reply.part, fetch, sent.base, reply.schedule.round_index)
+        base = sent.base.result if isinstance(sent.base, Download) else sent.base
+        if base is None:
+            sync.record_version(reply.part.target_version)
+            if sent.base is previous_download:
+                self._early_replies.append((sent, reply))
+            return
+        sync.add_part(reply.part, fetch, base, reply.schedule.round_index)
         if sync.download is not None and sync.download is not previous_download:
             retry_time = now + self._link.timeout_seconds - (self._link.round_trip_seconds or 0.0)
             sync.download.expect_parts(list_sent_parts(sent.request, reply), retry_time)
@@ -58,6 +66,10 @@ class Fetcher:
             is_rolled_back = sync.verified.version < sync.min_valid_version
             if previous_download.is_long or is_rolled_back:
                 self.schedule_refetch(now)
+        if sync.download is not previous_download:
+            early_replies, self._early_replies = self._early_replies, []
+            for early_reply in early_replies:
+                self.handle_reply(*early_reply, now)
 
     def schedule_refetch(self, now: float) -> None:
         self._refetch_time = now
@@ -71,14 +83,19 @@ class Fetcher:
             self._refetch_time = self._last_refetch_time = now
 
     def _fetch_latest(self, is_planned: bool, now: float) -> None:
-        planner, base, download = self._planner, self._sync.verified, self._sync.download
+        planner, download = self._planner, self._sync.download
+        base: Policy | Download = self._sync.verified
+        base_version = self._sync.verified.version
         self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
         part_count = self._sender.choose_part_count(now)
         if download is not None and len(download.parts) > part_count:
-            return  # the reply could not complete a policy, and would only displace the download
+            if not is_planned or part_count < MAX_PARTS_PER_REQUEST or download.find_missing_range(now, 1):
+                return  # the reply could not complete a policy, and would only displace the download
+            # All parts are on their way. On a slow link their version will be too old for a gradient.
+            base, base_version = download, download.target_version
         if is_planned and self._sender.is_over_pace(now):
             return  # a gradient of an older policy is worth more than none at the end of the hour
-        if not self._sender.send_fetch(Fetch(base.version, part_count=part_count), base, now):
+        if not self._sender.send_fetch(Fetch(base_version, part_count=part_count), base, now):
             self._refetch_time = now + BUDGET_RETRY_SECONDS
         elif planner.schedule is None or self._link.timeout_seconds < planner.window_seconds / 4:
             # Once the link is known to be slow, more probes would only bring the same parts again.

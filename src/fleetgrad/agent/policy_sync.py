@@ -27,6 +27,8 @@ class Download:
     """The round in which the target was the head, if known."""
     retry_times: dict[int, float] = field(default_factory=dict)
     """By part index, when a requested part counts as lost."""
+    result: Policy | None = None
+    """The target, once it is verified."""
 
     @property
     def is_long(self) -> bool:
@@ -78,9 +80,12 @@ class PolicySync:
         if self.installed is not None and self.installed.version < self.min_valid_version:
             self.installed = self.head_round = None
 
+    def record_version(self, version: int) -> None:
+        self.highest_version_seen = max(self.highest_version_seen, version)
+
     def add_part(self, part: UpdatePart, fetch: Fetch, requested_base: Policy, round_index: int) -> None:
         """Take one part of the reply to `fetch`, and install its policy if it is complete and the newest."""
-        self.highest_version_seen = max(self.highest_version_seen, part.target_version)
+        self.record_version(part.target_version)
         if part.target_version < self.verified.version or part.base_version not in (0, fetch.base_version):
             return
         is_head = fetch.target_version == LATEST_VERSION or fetch.target_version != part.target_version
@@ -113,7 +118,7 @@ class PolicySync:
         if coefficients is None or coefficients.digest != download.policy_digest:
             self.verified = self.initial  # the local base is wrong: start again from version 0
             return
-        self.verified = Policy(download.target_version, coefficients)
+        self.verified = download.result = Policy(download.target_version, coefficients)
         if download.target_version < max(self.highest_version_seen, self.min_valid_version):
             return
         if self.installed is None or self.installed.version < download.target_version:

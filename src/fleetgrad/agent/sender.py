@@ -5,7 +5,7 @@ from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
-from fleetgrad.agent.policy_sync import Policy, PolicySync
+from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, Fetch, Request, Submission
 
 BUDGET_RETRY_SECONDS = 60.0
@@ -62,7 +62,7 @@ class Sender:
         request = Request(self._identity.spec.fingerprint, 0, submission=submission)
         return self._send_request(request, None, _SUBMISSION_SHARE, now)
 
-    def send_fetch(self, fetch: Fetch, base: Policy, now: float) -> bool:
+    def send_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> bool:
         """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
         queries = self._outbox.list_due_queries(now)
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch, queries=queries)
@@ -71,7 +71,9 @@ class Sender:
             self._outbox.postpone_queries(queries, now + self._channel.link.timeout_seconds)
         return is_sent
 
-    def _send_request(self, request: Request, base: Policy | None, budget_share: float, now: float) -> bool:
+    def _send_request(
+        self, request: Request, base: Policy | Download | None, budget_share: float, now: float
+    ) -> bool:
         request.highest_version_seen = self._sync.highest_version_seen
         request.recovers_sequence = self._outbox.needs_recovery
         transmission = self._channel.seal_request(request, base, budget_share * self._byte_budget, now)

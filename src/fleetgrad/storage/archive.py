@@ -133,9 +133,6 @@ class Archive:
     def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
         return self.decisions.find_decided_keys(keys)
 
-    def get_highest_sequence(self, agent_index: int) -> int:
-        return next(self.iterate_sequences(agent_index), 0)
-
     def iterate_sequences(self, agent_index: int) -> Generator[int, None, None]:
         return self.decisions.iterate_sequences(agent_index)
 
