@@ -62,6 +62,14 @@ def test_advantages_have_unit_norm_ignore_the_reward_scale_and_skip_padding(epis
     np.testing.assert_allclose(scaled, advantages, atol=1e-6)
 
 
+@pytest.mark.parametrize(("step_count", "expected_discount"), [(100, 1.0), (101, 0.98), (400, 0.99)])
+def test_discount_of_zero_follows_the_episode_length(step_count, expected_discount):
+    trajectories = create_trajectories(np.random.default_rng(0), step_count=step_count)
+    trajectories.active[0] = True
+    expected = compute_advantages(trajectories, expected_discount)
+    np.testing.assert_allclose(compute_advantages(trajectories, 0), expected, atol=1e-6)
+
+
 def test_equal_rewards_give_no_advantage():
     trajectories = create_trajectories(np.random.default_rng(0))
     equal = replace(trajectories, rewards=np.full((10, 6), 0.1), active=np.ones((10, 6), bool))

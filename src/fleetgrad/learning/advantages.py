@@ -8,6 +8,15 @@ from fleetgrad.learning.trajectories import Trajectories
 _FOLD_COUNT = 4
 _RIDGE = 10.0
 """In steps: observations are of order one."""
+_MAX_UNDISCOUNTED_STEPS = 100
+_MIN_LOOKAHEAD_STEPS = 50
+
+
+def choose_discount(step_count: int) -> float:
+    """Return 1 for short episodes. In long ones, rewards a quarter of an episode away are mostly noise."""
+    if step_count <= _MAX_UNDISCOUNTED_STEPS:
+        return 1.0
+    return 1 - 1 / max(step_count / 4, _MIN_LOOKAHEAD_STEPS)
 
 
 def compute_discounted_sums(values: FloatArray, discount: float) -> FloatArray:
@@ -25,9 +34,11 @@ def compute_return_residuals(trajectories: Trajectories, discount: float) -> Flo
 
     The baseline is the mean return at that step plus a ridge regression on the observation, scaled by two
     powers of the remaining time. It is fitted on other episodes only, so it adds no bias.
+    A `discount` of 0 selects `choose_discount` of the longest episode.
     """
     active = trajectories.active
     episode_count, step_count, observation_size = trajectories.observations.shape
+    discount = discount or choose_discount(int(active.sum(axis=1).max()))
     returns = compute_discounted_sums(trajectories.rewards * active, discount)
     remaining = np.linspace(1, 0, step_count, endpoint=False)[:, None]
     # Columns: the features, the return, then 1. Episode e is in fold e % _FOLD_COUNT; the padding is zero.
