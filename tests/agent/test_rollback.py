@@ -7,10 +7,11 @@ import pytest
 
 from fleetgrad.agent.actor import Actor
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
-from fleetgrad.protocol.messages import Reply
+from fleetgrad.protocol.messages import RefusalReason, Reply
 from tests.agent.harness import HOUR, REPLICA_COUNT, SMALL_SPEC, Controller, World
 
 BASIS = BlockBasis(SMALL_SPEC)
@@ -93,6 +94,21 @@ def test_reply_to_a_submission_reports_the_rollback_and_starts_a_fetch():
     flagged = [reply for _, reply in controller.replies if isinstance(reply, Reply) and reply.is_rolled_back]
     assert [reply.part is None for reply in flagged] == [True, False]
     assert controller.agent.policy.version == world.version
+
+
+def test_revoked_device_drops_a_rolled_back_policy_and_still_retries_hourly():
+    world = World(SMALL_SPEC)
+    controller = Controller(world)
+    world.run_for(HOUR)
+    world.commit_entry(Revocation([controller.agent_index]))
+    world.run_for(2 * HOUR)
+    assert controller.agent.policy is not None
+    world.commit_entry(create_rollback(world.archive, 2, "test"))
+    wait_for_next_exchange(controller)
+    assert (controller.agent.policy, controller.agent.refusal_reason) == (None, RefusalReason.REVOKED)
+    controller.requests.clear()
+    world.run_for(5 * HOUR)
+    assert len(controller.requests) <= 5
 
 
 def test_state_of_release_0_1_0_keeps_its_policy():

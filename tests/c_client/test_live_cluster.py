@@ -6,7 +6,7 @@ import shutil
 import socket
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -30,6 +30,7 @@ from fleetgrad.server.cluster.local import LocalCluster
 
 pytestmark = pytest.mark.cluster
 
+EPISODE_COUNT = 8
 # Each version changes another block, so a few versions need a download of several fetches.
 JOB = JobConfig(
     learning=LearningConfig(algorithm="unfiltered"),
@@ -71,13 +72,13 @@ class Device:
         (line,) = self.run_command("fetch", "--parameters", path, *options).lines
         return SimpleNamespace(**line, parameters=np.fromfile(path, "<f4"))
 
-    def write_gradient(self):
+    def write_gradient(self, scale=1):
         """Run episodes under the latest policy. Return their gradient and the options that submit it."""
         policy, path = self.fetch_policy(), self._directory / "gradient"
         (gradient,) = estimate_full_gradients(
-            BASIS.spec, policy.parameters, TASK, [0], self._rng, episode_count=8, discount=1.0
+            BASIS.spec, policy.parameters, TASK, [0], self._rng, episode_count=EPISODE_COUNT, discount=1.0
         )
-        gradient.astype("<f4").tofile(path)
+        (scale * gradient).astype("<f4").tofile(path)
         return gradient, ("--gradient", path, "--base-version", str(policy.version))
 
     def submit_new_gradient(self):
@@ -250,6 +251,28 @@ def test_revocation_is_reported(fleet, enrol_device):
     device.fetch_policy()
     fleet.client.revoke_devices(["revoked"])
     assert "REVOKED" in device.run_command("fetch", expected_status=1).error
+
+
+def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_wrong_scale(
+    sanitized_directory, tmp_path
+):
+    """The learner is the default one. A round needs four rows, so the Python agents set the median norm."""
+    coordinator = create_small_fleet_config(round_seconds=1.0, min_window_rounds=1)
+    job = JobConfig(
+        learning=LearningConfig(episodes_per_gradient=EPISODE_COUNT),
+        coordinator=structs.replace(coordinator, min_accepted_count=4),
+    )
+    with LocalCluster(tmp_path / "cluster", job) as cluster, ExitStack() as runtimes:
+        fleet = SmallFleet(cluster.layout.directory, tmp_path)
+        for index in range(5):
+            identity = fleet.enrol_identity(f"python-{index}")
+            runtimes.enter_context(fleet.create_runtime(identity, compute_seconds=0.3))
+        device = Device(sanitized_directory / "fleetgrad-client", tmp_path, fleet.enrol_identity("c"))
+        outcomes = {1: [], 30: [], 0.03: []}
+        for scale in (1, 30, 0.03, 1):
+            command = device.create_command("submit", *device.write_gradient(scale)[1])
+            outcomes[scale].append(json.loads(subprocess.run(command, capture_output=True).stdout)["outcome"])
+    assert outcomes == {1: ["APPLIED"] * 2, 30: ["FILTERED"], 0.03: ["FILTERED"]}
 
 
 def test_discrete_policy_with_imported_weights_matches_python(sanitized_directory, tmp_path):

@@ -132,6 +132,10 @@ class Agent:
         if sent.request.fetch is not None or reply.is_rolled_back:
             self._update_policy(sent, reply, now)
         self._handle_outcomes(sent, reply, now)
+        if sent.request.fetch is not None and reply.part is None and not reply.outcomes:
+            # Only a revoked device gets this reply, which it gets instead of a refusal after a rollback.
+            self.refusal_reason = RefusalReason.REVOKED
+            self._channel.link.suspend_until(now + HOUR_SECONDS)
 
     def _handle_outcomes(self, sent: SentRequest, reply: Reply, now: float) -> None:
         unresolved_count = self.unresolved_count

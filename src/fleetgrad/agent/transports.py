@@ -21,7 +21,7 @@ from fleetgrad.agent.channel import (
 )
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
-from fleetgrad.protocol.codec import DecodeError, split_datagrams
+from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
 
 _ADDRESS_LIFETIME_SECONDS = 3600.0
@@ -146,7 +146,7 @@ class HttpTransport:
 def _post_request(replica: ReplicaAddress, datagram: bytes) -> bytes:
     host = f"[{replica.host}]" if ":" in replica.host else replica.host
     # HTTPConnection would add a header, and send the body in a segment of its own.
-    header = f"POST /v1/exchange HTTP/1.1\r\nHost: {host}:{replica.http_port}\r\n"
+    header = f"POST {EXCHANGE_PATH} HTTP/1.1\r\nHost: {host}:{replica.http_port}\r\n"
     header += f"Content-Length: {len(datagram)}\r\n\r\n"
     with socket.create_connection((replica.host, replica.http_port), MAX_ROUND_TRIP_SECONDS) as connection:
         connection.sendall(header.encode() + datagram)

@@ -212,7 +212,9 @@ class Gateway:
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
             self._refuse(exchange, RefusalReason.CATCHING_UP)
             return
-        if session.is_revoked and submission is None and not request.queries:
+        # A refusal has no flags, and a revoked device must also stop using a policy that was rolled back.
+        is_rolled_back = request.highest_version_seen < self._rollback_version
+        if session.is_revoked and submission is None and not request.queries and not is_rolled_back:
             self._refuse(exchange, RefusalReason.REVOKED)
             return
         outcomes = [self._find_outcome(session, query.sequence, query.digest) for query in request.queries]
@@ -226,7 +228,7 @@ class Gateway:
             outcomes.append(outcome)
         schedule = self._create_schedule(session, now)
         reply = Reply(exchange.cookie, schedule, exchange.is_address_validated, outcomes=tuple(outcomes))
-        reply.is_rolled_back = request.highest_version_seen < self._rollback_version
+        reply.is_rolled_back = is_rolled_back
         if request.recovers_sequence:
             held_sequences = self.pending.list_sequences(session.agent_index)
             with closing(self._committed.iterate_sequences(session.agent_index)) as decided_sequences:

@@ -23,6 +23,7 @@ from fleetgrad.protocol.messages import (
 )
 
 MESSAGE_VERSION = 1
+EXCHANGE_PATH = "/v1/exchange"
 
 _REQUEST_PREFIX = struct.Struct("<BI")  # message_version, counter: the same in every message version
 _REQUEST_HEADER = struct.Struct("<BI4s8sQBB")

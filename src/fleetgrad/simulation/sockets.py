@@ -15,9 +15,8 @@ from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
 from fleetgrad.config.replica import format_url
-from fleetgrad.protocol.codec import DecodeError, split_datagrams
+from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
 from fleetgrad.protocol.envelope import read_own_nonce, read_request_nonce
-from fleetgrad.server.gateway.http import EXCHANGE_PATH
 
 _SOCKETS_PER_REPLICA = 8  # several source ports, so that the kernel spreads the agents over gateway workers
 _RECEIVE_BUFFER_BYTES = 2**22

@@ -10,11 +10,10 @@ from typing import cast
 
 from aiohttp import hdrs, web
 
-from fleetgrad.protocol.codec import join_datagrams
+from fleetgrad.protocol.codec import EXCHANGE_PATH, join_datagrams
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
 from fleetgrad.server.gateway.sockets import Receive, bind_shared_socket
 
-EXCHANGE_PATH = "/v1/exchange"
 MAX_CONNECTION_COUNT = 20_000
 IDLE_TIMEOUT_SECONDS = 120.0
 """How long a connection may take to deliver a whole request."""
