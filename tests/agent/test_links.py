@@ -88,7 +88,7 @@ def test_changing_addresses_keep_the_share_of_slots(rebinding_seconds, delay_sec
 
 
 def test_expired_cookie_is_renewed(monkeypatch):
-    monkeypatch.setattr("fleetgrad.coordinator.gateway._COOKIE_LIFETIME_ROUNDS", 50)
+    monkeypatch.setattr("fleetgrad.coordinator.responder._COOKIE_LIFETIME_ROUNDS", 50)
     world = World(SMALL_SPEC)
     controller = Controller(world)
     world.run_for(600)

@@ -9,19 +9,16 @@ The caller owns sockets and time. It repeats:
 Step 2 is what makes a served version the latest committed one. Times are in fleet seconds.
 """
 
-import hashlib
 import heapq
 import hmac
-import os
 from collections import Counter
-from collections.abc import Callable
 from contextlib import closing
-from dataclasses import dataclass
 
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Enrolment, Revocation, Rollback, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate, PendingSubmissions
+from fleetgrad.coordinator.responder import Exchange, Responder, Send, may_send
 from fleetgrad.coordinator.sequences import find_recovery_sequence
 from fleetgrad.coordinator.sessions import Session, SessionCache
 from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan
@@ -35,19 +32,15 @@ from fleetgrad.protocol.codec import (
     encode_reply,
 )
 from fleetgrad.protocol.envelope import (
-    NONCE_SIZE,
-    REPLY_OVERHEAD,
     EnvelopeError,
     compute_agent_id,
     read_agent_id,
 )
 from fleetgrad.protocol.messages import (
-    COOKIE_SIZE,
     MAX_DATAGRAM_SIZE,
     SCHEDULED_SLOT_COUNT,
     Outcome,
     OutcomeCode,
-    Refusal,
     RefusalReason,
     Reply,
     Request,
@@ -55,29 +48,11 @@ from fleetgrad.protocol.messages import (
     Submission,
 )
 
+__all__ = ["Exchange", "Gateway", "Send"]
+
 MAX_UNCONFIRMED_REQUESTS = 20_000
-_COOKIE_LIFETIME_ROUNDS = 2880
-_MAX_PACING_SECONDS = 30.0
 _HELD_CODES = (OutcomeCode.PENDING, OutcomeCode.PAUSED)
 _UNDECODED_REQUEST = Request(b"", 0)
-
-Send = Callable[[list[bytes]], None]
-"""Called exactly once per received datagram, with its replies. No replies means that it is dropped."""
-
-
-@dataclass(slots=True)
-class Exchange:
-    """An authenticated request and the way back to its sender."""
-
-    session: Session
-    nonce: bytes
-    send: Send
-    request_size: int
-    cookie: bytes
-    is_address_validated: bool
-    request: Request
-    digest: bytes = b""
-    """Of the submission, once it is computed."""
 
 
 class Gateway:
@@ -87,9 +62,6 @@ class Gateway:
         self._rollback_version = committed.find_rollback_version()
         self._sessions = SessionCache(committed, server_private_key)
         self._slots = SlotAssigner(server_private_key)
-        self._cookie_hasher = hashlib.blake2b(
-            key=server_private_key, person=b"fleetgrad-cookie", digest_size=COOKIE_SIZE
-        )
         self._updates = UpdateSource(committed)
         self._unconfirmed: list[Exchange] = []
         self._waiting: dict[tuple[int, int], tuple[int, Exchange]] = {}
@@ -99,11 +71,7 @@ class Gateway:
         self.pending = PendingSubmissions()
         self.counters: Counter[str] = Counter()
         """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
-
-    @property
-    def _pacing_seconds(self) -> float:
-        """The "round" of rate limits and retry times. Rounds of hours must not slow a catch-up."""
-        return min(self._committed.state.config.round_seconds, _MAX_PACING_SECONDS)
+        self._responder = Responder(committed, server_private_key, self.counters)
 
     def receive(
         self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False
@@ -117,21 +85,23 @@ class Gateway:
             nonce, plaintext = session.keys.open_request(datagram)
             message_version, counter = decode_request_prefix(plaintext)
         except (EnvelopeError, DecodeError):
-            self._drop(send, "dropped_unauthenticated")
+            self._responder.drop_request(send, "dropped_unauthenticated")
             return
-        cookie = self._create_cookie(session, host)
+        cookie = self._responder.create_cookie(session, host)
         exchange = Exchange(session, nonce, send, len(datagram), cookie, has_connection, _UNDECODED_REQUEST)
         if not session.accept_counter(counter):
-            self._refuse_once_per_round(exchange, RefusalReason.REPLAYED, now)
-        elif not session.take_token(now, self._pacing_seconds):
-            self._refuse_once_per_round(exchange, RefusalReason.OVERLOADED, now)
+            self._responder.refuse_once_per_round(exchange, RefusalReason.REPLAYED, now)
+        elif not session.take_token(now, self._responder.pacing_seconds):
+            self._responder.refuse_once_per_round(exchange, RefusalReason.OVERLOADED, now)
         elif reason := self._decode_request(exchange, message_version, plaintext):
-            self._refuse(exchange, reason)
+            self._responder.refuse_exchange(exchange, reason)
         else:
             exchange.is_address_validated = (
                 has_connection
                 or hmac.compare_digest(exchange.request.cookie, cookie)
-                or hmac.compare_digest(exchange.request.cookie, self._create_cookie(session, host, age=1))
+                or hmac.compare_digest(
+                    exchange.request.cookie, self._responder.create_cookie(session, host, age=1)
+                )
             )
             self._unconfirmed.append(exchange)
 
@@ -160,7 +130,7 @@ class Gateway:
 
     def refuse(self, batch: list[Exchange], reason: RefusalReason) -> None:
         for exchange in batch:
-            self._refuse(exchange, reason)
+            self._responder.refuse_exchange(exchange, reason)
 
     def is_routine(self, exchange: Exchange) -> bool:
         """Return False if the answer may have to rebuild old versions, which takes milliseconds."""
@@ -204,18 +174,18 @@ class Gateway:
         # The device may have been given a new key, or revoked, while the request waited.
         session = self._sessions.get_session(exchange.session.agent_id)
         if session.keys.request_key != exchange.session.keys.request_key:
-            self._drop(exchange.send, "dropped_unauthenticated")
+            self._responder.drop_request(exchange.send, "dropped_unauthenticated")
             return
         exchange.session = session
         request, state = exchange.request, self._committed.state
         submission = request.submission
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
-            self._refuse(exchange, RefusalReason.CATCHING_UP)
+            self._responder.refuse_exchange(exchange, RefusalReason.CATCHING_UP)
             return
         # A refusal has no flags, and a revoked device must also stop using a policy that was rolled back.
         is_rolled_back = request.highest_version_seen < self._rollback_version
         if session.is_revoked and submission is None and not request.queries and not is_rolled_back:
-            self._refuse(exchange, RefusalReason.REVOKED)
+            self._responder.refuse_exchange(exchange, RefusalReason.REVOKED)
             return
         outcomes = [self._find_outcome(session, query.sequence, query.digest) for query in request.queries]
         if submission is not None:
@@ -243,18 +213,18 @@ class Gateway:
             fetch is None
             or exchange.session.is_revoked
             # An update is not built for an address that could not get the reply even without a part.
-            or not (exchange.is_address_validated or _may_send(exchange, encode_reply(reply)))
+            or not (exchange.is_address_validated or may_send(exchange, encode_reply(reply)))
         ):
             plaintexts.append(encode_reply(reply))
         else:
             for reply.part in self._updates.list_parts(fetch)[: None if exchange.is_address_validated else 1]:
                 plaintexts.append(encode_reply(reply))
                 reply.outcomes = ()
-        if not _may_send(exchange, plaintexts[0]):
-            self._refuse(exchange, RefusalReason.ADDRESS_UNVALIDATED)
+        if not may_send(exchange, plaintexts[0]):
+            self._responder.refuse_exchange(exchange, RefusalReason.ADDRESS_UNVALIDATED)
             return
         exchange.session.charge_tokens(len(plaintexts) - 1)
-        self._send(exchange, plaintexts, "served")
+        self._responder.send_replies(exchange, plaintexts, "served")
 
     def _create_schedule(self, session: Session, now: float) -> Schedule:
         state = self._committed.state
@@ -309,56 +279,3 @@ class Gateway:
         return Outcome(
             sequence, OutcomeCode.PAUSED if state.pause_reason else OutcomeCode.PENDING, slot_rounds[-1]
         )
-
-    def _create_cookie(self, session: Session, host: str, age: int = 0) -> bytes:
-        """Return the token whose echo proves that the agent receives what is sent to `host`."""
-        period = self._committed.state.round_index // _COOKIE_LIFETIME_ROUNDS - age
-        hasher = self._cookie_hasher.copy()
-        hasher.update(f"{session.agent_index} {period} {host}".encode())
-        return hasher.digest()
-
-    def _refuse_once_per_round(self, exchange: Exchange, reason: RefusalReason, now: float) -> None:
-        if now < exchange.session.next_refusal_time:
-            self._drop(exchange.send, f"dropped_{reason.name.lower()}")
-            return
-        exchange.session.next_refusal_time = now + self._pacing_seconds
-        self._refuse(exchange, reason)
-
-    def _refuse(self, exchange: Exchange, reason: RefusalReason) -> None:
-        value = _get_refusal_value(reason, exchange.session, self._pacing_seconds)
-        plaintext = encode_reply(Refusal(reason, exchange.cookie, value))
-        if _may_send(exchange, plaintext):
-            self._send(exchange, [plaintext], f"refused_{reason.name.lower()}")
-        else:
-            self._drop(exchange.send, "dropped_undersized")
-
-    def _send(self, exchange: Exchange, plaintexts: list[bytes], counter_name: str) -> None:
-        keys = exchange.session.keys
-        datagrams = [keys.seal_reply(exchange.nonce, os.urandom(NONCE_SIZE), text) for text in plaintexts]
-        self.counters[counter_name] += 1
-        self.counters["bytes_sent"] += sum(map(len, datagrams))
-        exchange.send(datagrams)
-
-    def _drop(self, send: Send, counter_name: str) -> None:
-        self.counters[counter_name] += 1
-        send([])
-
-
-def _may_send(exchange: Exchange, plaintext: bytes) -> bool:
-    """An address that may be forged never gets more bytes than came from it."""
-    return exchange.is_address_validated or len(plaintext) + REPLY_OVERHEAD <= exchange.request_size
-
-
-def _get_refusal_value(reason: RefusalReason, session: Session, round_seconds: float) -> int:
-    match reason:
-        case RefusalReason.REPLAYED:
-            return session.highest_counter
-        case RefusalReason.ADDRESS_UNVALIDATED:
-            return 0
-        case RefusalReason.NO_QUORUM | RefusalReason.CATCHING_UP:
-            max_rounds = 0.1  # another replica can probably answer in time for the slot
-        case _:
-            max_rounds = 2.0
-    # Spread the agents over the interval, so that a refused burst does not return as a burst.
-    spread = 0.5 + session.agent_index % 509 / 1018
-    return round(max_rounds * spread * round_seconds * 1000)
