@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import ctypes
 import signal
 import subprocess
 import sys
+import time
 
 import aiohttp
 import psutil
@@ -15,7 +17,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.server.cluster.connections import create_session, open_commit_log
 from fleetgrad.server.cluster.election import LearnerElection
 from fleetgrad.server.cluster.launcher import wait_for_exit
-from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, NoQuorumError, TrimmedError
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, EtcdError, NoQuorumError, TrimmedError
 from fleetgrad.storage.etcd_wal import WalReader
 from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, wait_until
 
@@ -83,7 +85,7 @@ def test_ambiguous_append_is_resolved_by_repeating_it(cluster):
 
 def test_confirmation_goes_through_raft_and_stores_nothing(cluster):
     cluster.wait_for_trim()  # trimming the earlier tests' entries is a write, and would raise the revision
-    name = cluster.names[0]
+    name = cluster.find_etcd_leader()
     wal = WalReader(cluster.configs[name].etcd_path)
 
     async def confirm_repeatedly(log):
@@ -92,10 +94,9 @@ def test_confirmation_goes_through_raft_and_stores_nothing(cluster):
         _, last_index = wal.read_position().last_entry
         assert {await log.confirm_head(TIMEOUT_SECONDS) for _ in range(20)} == {len(cluster.committed)}
         assert (await log.etcd.get_status()).header.revision == revision
-        return last_index
+        assert wal.read_position().last_entry[1] >= last_index + 20
 
-    last_index = cluster.call_log(name, confirm_repeatedly)
-    wait_until(lambda: wal.read_position().commit_index >= last_index + 19)
+    cluster.call_log(name, confirm_repeatedly)
 
 
 def test_log_is_trimmed_only_after_a_majority_of_archives_have_synced(cluster):
@@ -193,3 +194,40 @@ def test_killed_children_restart_and_die_with_their_supervisor(cluster):
     assert wait_for_exit(children, TIMEOUT_SECONDS) == []
     cluster.start_replica(name)
     cluster.assert_recovered()
+
+
+def test_space_alarm_is_cleared_by_a_leader_whose_predecessor_compacted(cluster):
+    leader = cluster.find_etcd_leader()
+    successor = next(name for name in cluster.names if name != leader)
+    member_id = cluster.get_member_id(successor)
+    cluster.wait_for_trim()
+
+    async def compact_and_raise_alarm(log):
+        with contextlib.suppress(EtcdError):  # The leader's replica may have compacted already.
+            await log.etcd.compact_history((await log.etcd.get_status()).header.revision)
+        await log.etcd.transfer_leadership(member_id)
+        alarm = {"action": "ACTIVATE", "memberID": str(member_id), "alarm": "NOSPACE"}
+        await log.etcd.call("maintenance/alarm", alarm, dict)
+
+    cluster.call_log(leader, compact_and_raise_alarm)
+    cluster.commit_entries(1)
+
+
+def stall_interpreter(seconds):
+    """Sleep without releasing the GIL. To other threads this is a process that gets no CPU time."""
+    ctypes.PyDLL(None).usleep(int(seconds * 1e6))
+
+
+def test_election_ends_when_its_stop_coincides_with_a_request_timeout(cluster):
+    name = cluster.names[0]
+    election = LearnerElection(cluster.configs[name]).__enter__()
+    wait_until(lambda: election.is_leader)  # It now holds an open connection to the archiver.
+    cluster.signal_process(name, "archiver", signal.SIGSTOP)
+    try:
+        time.sleep(0.7)  # The next poll starts within 0.5 s, and times out 1 s later.
+        election._stop_requested.set()
+        stall_interpreter(1.5)
+        election._thread.join(TIMEOUT_SECONDS / 3)
+        assert not election._thread.is_alive()
+    finally:
+        cluster.signal_process(name, "archiver", signal.SIGCONT)

@@ -263,9 +263,8 @@ class EtcdClient:
         url = f"{self.url}/v3/{path}"
         token = self._read_gate_token()
         try:
-            async with self._session.post(
-                url, data=body, timeout=aiohttp.ClientTimeout(total=timeout_seconds)
-            ) as response:
+            # aiohttp's own timeout turns a simultaneous cancellation into a timeout, which callers retry.
+            async with asyncio.timeout(timeout_seconds), self._session.post(url, data=body) as response:
                 content = await response.read()
             if self._read_gate_token() != token:
                 raise EtcdError(f"{url}: the member restarted during the request")

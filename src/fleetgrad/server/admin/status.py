@@ -70,7 +70,7 @@ class StatusCollector:
         return documents.ReplicaStatus(
             name=replica.name,
             state=report.state.value if report and is_recovering else summarize_workers(workers),
-            detail=report.detail if report else "",
+            detail=(report.detail or report.process_problem) if report else "",
             lag_entries=max(head_index - archive.head_index, 0) if archive else None,
             pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
         )

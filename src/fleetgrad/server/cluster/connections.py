@@ -1,5 +1,6 @@
 """Mutual-TLS HTTP between the processes of a cluster."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterable
 from typing import TypeVar
@@ -46,9 +47,8 @@ async def fetch_document(
 ) -> Document | None:
     """Return the MessagePack document at `url`, or None if the process gives no valid answer in time."""
     try:
-        async with session.get(
-            url, timeout=aiohttp.ClientTimeout(total=timeout_seconds), raise_for_status=True
-        ) as response:
+        # aiohttp's own timeout turns a simultaneous cancellation into a timeout, which callers retry.
+        async with asyncio.timeout(timeout_seconds), session.get(url, raise_for_status=True) as response:
             return msgspec.msgpack.decode(await response.read(), type=schema)
     except (aiohttp.ClientError, OSError, msgspec.DecodeError):
         return None

@@ -35,9 +35,13 @@ def _decode_name(heartbeat: bytes | None) -> str | None:
     return heartbeat.partition(b" ")[0].decode() if heartbeat else None
 
 
+async def read_heartbeat(etcd: EtcdClient) -> bytes | None:
+    """Return the last heartbeat known to `etcd`, without taking part. Each one has another value."""
+    return (await etcd.read_local(build_get(_LEADER_KEY))).get_value(0)
+
+
 async def read_leader_name(etcd: EtcdClient) -> str | None:
-    """Return the replica that wrote the last heartbeat known to `etcd`, without taking part."""
-    return _decode_name((await etcd.read_local(build_get(_LEADER_KEY))).get_value(0))
+    return _decode_name(await read_heartbeat(etcd))
 
 
 class LearnerElection:
@@ -95,8 +99,7 @@ class LearnerElection:
     async def _monitor_archive(self, log: CommitLog, archiver: ArchiverClient) -> None:
         """Record the last time at which the archive held the head that the previous poll saw."""
         previous_head_index = None
-        # A cancellation that coincides with a request's timeout can surface as that timeout, and be lost.
-        while not self._stop_requested.is_set():
+        while True:
             with contextlib.suppress(EtcdError):
                 head_index = (await log.read_bounds()).head_index
                 status = await archiver.fetch_status()

@@ -1,5 +1,6 @@
 """The command line of a replica's etcd member, and the resources that it needs."""
 
+import asyncio
 import os
 import shutil
 import socket
@@ -86,7 +87,7 @@ async def is_peer_port_responsive(config: ReplicaConfig, session: aiohttp.Client
     """etcd serves this port as soon as it has loaded its files, and its client port only with a quorum."""
     url = config.format_local_url(config.address.etcd_peer_port) + "/version"
     try:
-        async with session.get(url, timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS)):
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS), session.get(url):
             return True
     except (aiohttp.ClientError, OSError):
         return False

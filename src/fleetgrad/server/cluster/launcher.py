@@ -14,7 +14,8 @@ import psutil
 from fleetgrad.config.replica import ClusterLayout, ReplicaConfig, load_administrator_config
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.cluster.connections import create_etcd_client, create_session
-from fleetgrad.server.cluster.election import read_leader_name
+from fleetgrad.server.cluster.election import read_heartbeat
+from fleetgrad.server.cluster.log_file import get_log_path
 from fleetgrad.server.cluster.reports import ReplicaReport, ReplicaState, fetch_replica_reports
 from fleetgrad.storage.commit_log import CommitLog
 from fleetgrad.storage.etcd_client import EtcdError
@@ -27,10 +28,6 @@ _LOG_TAIL_BYTES = 2000
 def list_config_paths(layout: ClusterLayout) -> dict[str, Path]:
     replicas = load_administrator_config(layout.administrator_config_path).replicas
     return {replica.name: layout.get_replica_config_path(replica.name).resolve() for replica in replicas}
-
-
-def get_log_path(config_path: Path) -> Path:
-    return config_path.with_name("replica.log")
 
 
 def start_supervisor(
@@ -95,8 +92,12 @@ def stop_supervisors(supervisors: Sequence[psutil.Process]) -> None:
 
 
 async def _find_unready_reason(
-    session: aiohttp.ClientSession, config: ReplicaConfig, report: ReplicaReport | None
+    session: aiohttp.ClientSession,
+    config: ReplicaConfig,
+    report: ReplicaReport | None,
+    heartbeats: set[bytes | None],
 ) -> str:
+    """Adds to `heartbeats`. The first one that a replica shows may be left from the cluster's last run."""
     if report is None:
         return "the supervisor does not answer"
     if report.state is not ReplicaState.READY or report.archive is None:
@@ -109,10 +110,11 @@ async def _find_unready_reason(
             for port in (address.agent_http_port, address.admin_port, *address.gateway_ports):
                 _, writer = await asyncio.wait_for(asyncio.open_connection(address.host, port), 1.0)
                 writer.close()
-            if await read_leader_name(etcd) is None:
-                return "no learner is elected yet"
+            heartbeats.add(await read_heartbeat(etcd))
+            if len(heartbeats) < 2:
+                return report.process_problem or "no learner is elected yet"
     except (EtcdError, OSError) as error:
-        return f"{type(error).__name__}: {error}"
+        return report.process_problem or f"{type(error).__name__}: {error}"
     return ""
 
 
@@ -123,6 +125,7 @@ async def wait_until_ready(
 ) -> None:
     """Return once each of `configs` votes and serves. Fail at once if one of `supervisors` exits."""
     deadline = time.monotonic() + timeout_seconds
+    heartbeats: set[bytes | None] = set()
     async with create_session(configs[0]) as session:
         while True:
             for config_path, supervisor in supervisors.items():
@@ -136,7 +139,11 @@ async def wait_until_ready(
             reasons = [
                 f"{config.name}: {reason}"
                 for config in configs
-                if (reason := await _find_unready_reason(session, config, reports_by_name.get(config.name)))
+                if (
+                    reason := await _find_unready_reason(
+                        session, config, reports_by_name.get(config.name), heartbeats
+                    )
+                )
             ]
             if not reasons:
                 return

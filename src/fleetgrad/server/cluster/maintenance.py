@@ -54,8 +54,9 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
             if status.leader == status.header.member_id:
                 await _trim_log(config, archiver)
                 if revision > compacted_revision:
-                    await etcd.compact_history(revision)
+                    # Recorded first: etcd returns an error if the previous leader has compacted this far.
                     compacted_revision = revision
+                    await etcd.compact_history(revision)
                 if status.errors and status.db_size < _ALARM_CLEARING_BYTES:
                     for member_id in await etcd.list_space_alarms():
                         await etcd.clear_space_alarm(member_id)

@@ -16,6 +16,7 @@ PROCESS_NAME_VARIABLE = "FLEETGRAD_PROCESS"
 _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_SECONDS = 2.0
 _MIN_START_INTERVAL_SECONDS = 1.0
+_STABLE_SECONDS = 15.0
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,7 @@ class ChildProcess:
         self._lock_descriptor = lock_descriptor
         self._process: subprocess.Popen[bytes] | None = None
         self._start_count = 0
+        self._early_failure_count = 0
         self.start_time = -float("inf")
 
     @property
@@ -53,8 +55,13 @@ class ChildProcess:
         """Limits the rate at which a failing process restarts."""
         return not self.is_running and time.monotonic() - self.start_time >= _MIN_START_INTERVAL_SECONDS
 
+    @property
+    def _is_start_recent(self) -> bool:
+        return time.monotonic() - self.start_time < _STABLE_SECONDS
+
     def get_report(self) -> ProcessReport:
-        return ProcessReport(self._process.pid if self._process else None, self._start_count)
+        is_failing = self._early_failure_count >= 2 and self._is_start_recent
+        return ProcessReport(self._process.pid if self._process else None, self._start_count, is_failing)
 
     def start(self, command: Sequence[str], environment: Mapping[str, str]) -> None:
         self.start_time = time.monotonic()
@@ -72,6 +79,8 @@ class ChildProcess:
         if self._process is None or (exit_code := self._process.poll()) is None:
             return None
         logger.warning("%s exited with exit_code=%d", self.name, exit_code)
+        is_early_failure = exit_code > 0 and self._is_start_recent
+        self._early_failure_count = self._early_failure_count + 1 if is_early_failure else 0
         self._process = None
         return exit_code
 

@@ -47,6 +47,8 @@ class DatabaseState(enum.StrEnum):
 class ProcessReport(msgspec.Struct, frozen=True):
     pid: int | None
     start_count: int
+    is_failing: bool = False
+    """Its recent starts ended with an error within seconds."""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):
@@ -64,6 +66,12 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     peer_disk_ids: dict[str, str] = {}
     """The `disk_id` that answered this supervisor at each peer's configured address."""
     processes: dict[str, ProcessReport] = {}
+
+    @property
+    def process_problem(self) -> str:
+        """Names the processes that cannot start. Empty if there are none."""
+        names = [name for name, process in self.processes.items() if process.is_failing]
+        return f"process={','.join(names)} exits repeatedly; see the replica's log" if names else ""
 
     @property
     def has_quorum(self) -> bool:

@@ -20,6 +20,7 @@ from fleetgrad.server.cluster.connections import (
 )
 from fleetgrad.server.cluster.etcd_member import EtcdMember
 from fleetgrad.server.cluster.files import try_lock_directory
+from fleetgrad.server.cluster.log_file import get_log_path, limit_log_size
 from fleetgrad.server.cluster.processes import ChildProcess
 from fleetgrad.server.cluster.reports import REPORT_PATH
 from fleetgrad.server.cluster.services import Services
@@ -78,6 +79,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                 tasks = [
                     task_group.create_task(member.run()),
                     task_group.create_task(services.run(lambda: member.report.archive)),
+                    task_group.create_task(limit_log_size(get_log_path(config_path))),
                 ]
                 await stop_requested.wait()
                 for task in tasks:

@@ -26,12 +26,12 @@ async def fetch_candidates(
     session: aiohttp.ClientSession, url: str, query: CandidateQuery
 ) -> list[Candidate]:
     """Raises one of `FETCH_ERRORS`."""
-    async with session.post(
-        url + CANDIDATES_PATH,
-        data=msgspec.msgpack.encode(query),
-        timeout=aiohttp.ClientTimeout(total=MAX_WAIT_SECONDS),
-        raise_for_status=True,
-    ) as response:
+    async with (
+        asyncio.timeout(MAX_WAIT_SECONDS),
+        session.post(
+            url + CANDIDATES_PATH, data=msgspec.msgpack.encode(query), raise_for_status=True
+        ) as response,
+    ):
         return _DECODER.decode(await response.read())
 
 
