@@ -90,7 +90,7 @@ def test_invalid_option_is_named_and_writes_nothing(tmp_path, arguments, message
     ("arguments", "message"),
     [
         (["--replicas", "5"], "replicas=5, but"),
-        (["--set", "coordinator.time_scale=2"], "another job"),
+        (["--set", "coordinator.time_scale=2"], "another job, with coordinator.time_scale=1"),
         ([], "on that host"),
     ],
 )
@@ -102,9 +102,11 @@ def test_up_refuses_what_it_would_otherwise_ignore(layout, arguments, message):
 def test_move_rewrites_every_file_and_keeps_settings(layout):
     path = layout.get_replica_config_path("replica-0")
     path.write_text(path.read_text().replace("election_timeout_ms = 500", "election_timeout_ms = 900"))
+    path.write_text(path.read_text().replace('listen_host = "0.0.0.0"', 'listen_host = "10.0.0.1"'))
     invoke_command(layout.directory, "move", "replica-1", "--host", "new.example")
     config = load_replica_config(path)
     assert (config.replicas[1].host, config.election_timeout_ms) == ("new.example", 900)
+    assert config.listen_host == "10.0.0.1"
     assert load_endpoints(layout.directory).replicas[1].host == "new.example"
 
 

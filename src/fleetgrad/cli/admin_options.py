@@ -1,4 +1,4 @@
-"""Options shared by the commands that administer a running cluster."""
+"""Options shared by the commands that create and administer a cluster."""
 
 from pathlib import Path
 from typing import Annotated
@@ -20,6 +20,14 @@ DirectoryOption = Annotated[
 ]
 LimitOption = Annotated[int, typer.Option("--limit", min=1, max=10_000, help="The most rows to print.")]
 ReasonOption = Annotated[str, typer.Option("--reason", help="Stored in the audit trail.")]
+HostsOption = Annotated[
+    str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
+]
+BasePortOption = Annotated[
+    int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
+]
+ReplicasOption = Annotated[int | None, typer.Option(help="3 or 5. Default: 3, or the number of hosts.")]
+GatewayWorkersOption = Annotated[int | None, typer.Option(help="Gateway processes per replica. Default: 1.")]
 
 
 def parse_assignments(texts: list[str] | None) -> dict[str, str]:

@@ -6,8 +6,14 @@ from typing import Annotated
 import msgspec
 import typer
 
-from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
-from fleetgrad.cli.cluster import BasePortOption, GatewayWorkersOption, HostsOption, ReplicasOption
+from fleetgrad.cli.admin_options import (
+    DEFAULT_DIRECTORY,
+    BasePortOption,
+    DirectoryOption,
+    GatewayWorkersOption,
+    HostsOption,
+    ReplicasOption,
+)
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.server.admin import backup
 from fleetgrad.server.admin_client import AdminClient

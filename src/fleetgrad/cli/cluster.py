@@ -1,22 +1,25 @@
-"""`fleetgrad cluster`: create, start, inspect and stop a cluster."""
+"""`fleetgrad cluster`: create, start, inspect and stop a cluster.
 
-import asyncio
+Each command imports what it needs: SciPy and aiohttp would add most of a second to `status`.
+"""
+
 from pathlib import Path
 from typing import Annotated, Any
 
-import psutil
 import typer
 
-from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
+from fleetgrad.cli.admin_options import (
+    DEFAULT_DIRECTORY,
+    BasePortOption,
+    DirectoryOption,
+    GatewayWorkersOption,
+    HostsOption,
+    ReplicasOption,
+)
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import ClusterLayout, load_administrator_config, load_replica_config
-from fleetgrad.config.scenario import load_scenario
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster import launcher
 from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
-from fleetgrad.server.cluster.creation import check_existing_cluster, create_cluster, move_replica
-from fleetgrad.storage.etcd_binary import find_etcd_binary
 
 OverridesOption = Annotated[
     list[str] | None,
@@ -24,17 +27,9 @@ OverridesOption = Annotated[
         "--set", metavar="KEY=VALUE", help="Override a scenario key, such as coordinator.time_scale=30."
     ),
 ]
-HostsOption = Annotated[
-    str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
-]
-BasePortOption = Annotated[
-    int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
-]
 ScenarioOption = Annotated[
     Path | None, typer.Option(help="The scenario whose job the cluster trains. Default: the default job.")
 ]
-ReplicasOption = Annotated[int | None, typer.Option(help="3 or 5. Default: 3, or the number of hosts.")]
-GatewayWorkersOption = Annotated[int | None, typer.Option(help="Gateway processes per replica. Default: 1.")]
 
 application = create_application("Create, start, inspect and stop a cluster.")
 
@@ -71,6 +66,9 @@ def initialize_cluster(
     as_json: JsonOption = False,
 ) -> None:
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
+    from fleetgrad.config.scenario import load_scenario
+    from fleetgrad.server.cluster.creation import create_cluster
+
     addresses = plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
     print_result(
         _describe_cluster(create_cluster(directory, load_scenario(scenario, overrides or ()).job, addresses)),
@@ -89,6 +87,15 @@ def start_cluster(
     as_json: JsonOption = False,
 ) -> None:
     """Start all replicas on this machine in the background, creating the cluster if needed."""
+    import asyncio
+
+    import psutil
+
+    from fleetgrad.config.scenario import load_scenario
+    from fleetgrad.server.cluster import launcher
+    from fleetgrad.server.cluster.creation import check_existing_cluster, create_cluster
+    from fleetgrad.storage.etcd_binary import find_etcd_binary
+
     layout = ClusterLayout(directory.absolute())
     job = load_scenario(scenario, overrides or ()).job
     if layout.administrator_config_path.exists():
@@ -117,12 +124,16 @@ def start_cluster(
 @application.command("status")
 def print_status(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
     """Show the training state and every replica. This also works without a quorum."""
+    from fleetgrad.server.admin_client import AdminClient
+
     print_result(AdminClient(directory).get_status(requires_quorum=False), as_json)
 
 
 @application.command("down")
 def stop_cluster(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
     """Stop the replicas that `up` started. Their data stays."""
+    from fleetgrad.server.cluster import launcher
+
     config_paths = launcher.list_config_paths(ClusterLayout(directory))
     supervisors = {
         name: supervisor
@@ -141,6 +152,33 @@ def move_replica_to_host(
     as_json: JsonOption = False,
 ) -> None:
     """Rewrite the cluster directory for a replica's new host. See docs/deployment.md for the next steps."""
+    from fleetgrad.server.cluster.creation import move_replica
+
     layout = ClusterLayout(directory.absolute())
     move_replica(layout, name, host)
     print_result(_describe_cluster(layout), as_json)
+
+
+@application.command("rotate-certificates")
+def rotate_certificates(
+    finish: Annotated[bool, typer.Option("--finish", help="The second step: revoke the old ones.")] = False,
+    skipped_names: Annotated[
+        list[str] | None,
+        typer.Option("--skip", metavar="NAME", help="With --finish: a lost or storage-only replica."),
+    ] = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace and revoke all certificates, in two steps, while training continues."""
+    from fleetgrad.server.cluster.credentials import begin_rotation, finish_rotation
+
+    layout = ClusterLayout(directory.absolute())
+    next_step = "copy each `credentials` directory to its machine, and restart the replicas one at a time"
+    if finish:
+        finish_rotation(layout, skipped_names or ())
+    elif skipped_names:
+        raise InputError(f"skip={skipped_names} applies only with --finish")
+    else:
+        begin_rotation(layout)
+        next_step += "; then repeat this command with --finish"
+    print_result({"directory": str(layout.directory), "next_step": next_step}, as_json)

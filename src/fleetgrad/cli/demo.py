@@ -12,10 +12,6 @@ from rich.console import Console
 from fleetgrad.cli import runs
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.errors import FleetgradError
-from fleetgrad.reports.evaluation import format_report
-from fleetgrad.simulation.demo import create_demo_scenario, run_demo
-from fleetgrad.simulation.outputs import PLOT_NAME, save_outputs
-from fleetgrad.simulation.workers import count_usable_cores
 
 application = create_application()
 
@@ -29,6 +25,11 @@ def run_demo_command(
     as_json: JsonOption = False,
 ) -> None:
     """Start three replicas, train under 20% adversaries, kill the leader, and compare with a thermostat."""
+    from fleetgrad.reports.evaluation import format_report
+    from fleetgrad.simulation.demo import create_demo_scenario, run_demo
+    from fleetgrad.simulation.outputs import PLOT_NAME, save_outputs
+    from fleetgrad.simulation.workers import count_usable_cores
+
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))  # unwind, as for Ctrl-C
     scenario = create_demo_scenario(count_usable_cores(), seconds)
     fleet, console = scenario.fleet, Console(stderr=True, highlight=False)

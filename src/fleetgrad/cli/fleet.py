@@ -9,7 +9,6 @@ from fleetgrad.cli import runs
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
 from fleetgrad.cli.output import JsonOption, create_application
 from fleetgrad.errors import InputError
-from fleetgrad.simulation.live import run_live_fleet
 
 application = create_application()
 
@@ -33,6 +32,8 @@ def run_fleet(
     as_json: JsonOption = False,
 ) -> None:
     """Enrol a scenario's controllers and run them against a live cluster, on the cluster's clock."""
+    from fleetgrad.simulation.live import run_live_fleet
+
     if shard_index >= shard_count:
         raise InputError(f"--shard-index {shard_index} is not below --shard-count {shard_count}")
     options = {"fleet.attack": attack, "seed": seed, "hours": hours}

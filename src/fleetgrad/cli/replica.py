@@ -1,13 +1,11 @@
 """`fleetgrad replica`: one replica on this machine."""
 
-import asyncio
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.server.cluster.supervisor import run_supervisor
 
 application = create_application()
 
@@ -23,5 +21,9 @@ def run_replica(
     as_json: JsonOption = False,
 ) -> None:
     """Run one replica in the foreground until SIGTERM or Ctrl-C. Logs go to standard error."""
+    import asyncio
+
+    from fleetgrad.server.cluster.supervisor import run_supervisor
+
     asyncio.run(run_supervisor(config, storage_only))
     print_result({"config": str(config), "state": "stopped"}, as_json)

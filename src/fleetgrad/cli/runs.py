@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -12,7 +12,9 @@ from rich.console import Console
 
 from fleetgrad.cli.output import print_result
 from fleetgrad.config.scenario import Scenario, load_scenario
-from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
+
+if TYPE_CHECKING:  # `--help` does not wait for the simulator's imports
+    from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 
 ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file (TOML).")]
 AttackOption = Annotated[str | None, typer.Option(help="A built-in attack, an import path, or none.")]
@@ -43,7 +45,7 @@ def load_scenario_with_options(
 
 
 @contextmanager
-def show_progress(scenario: Scenario, console: Console | None = None) -> Iterator[ProgressCallback]:
+def show_progress(scenario: Scenario, console: Console | None = None) -> Iterator["ProgressCallback"]:
     """Show a bar on a terminal, and otherwise a line at each tenth of the run. Both go to standard error."""
     console = console or Console(stderr=True)
     columns = (
@@ -56,7 +58,7 @@ def show_progress(scenario: Scenario, console: Console | None = None) -> Iterato
         task_id = display.add_task("starting", total=total_seconds)
         printed_tenths = 0
 
-        def report_progress(state: Progress) -> None:
+        def report_progress(state: "Progress") -> None:
             nonlocal printed_tenths
             text = f"fleet hour {state.fleet_seconds / 3600:.2f}  version {state.version}"
             if state.latest_return is not None:
@@ -72,7 +74,7 @@ def show_progress(scenario: Scenario, console: Console | None = None) -> Iterato
         yield report_progress
 
 
-def print_run_result(result: RunResult, output_directory: Path | None, as_json: bool) -> None:
+def print_run_result(result: "RunResult", output_directory: Path | None, as_json: bool) -> None:
     if output_directory is not None:
         from fleetgrad.simulation.outputs import save_outputs  # Matplotlib is slow to import
 

@@ -6,7 +6,6 @@ import typer
 
 from fleetgrad.cli import runs
 from fleetgrad.cli.output import JsonOption, create_application
-from fleetgrad.simulation.runner import simulate_scenario
 
 application = create_application()
 
@@ -24,6 +23,8 @@ def run_simulation(
     as_json: JsonOption = False,
 ) -> None:
     """Run a scenario in seeded virtual time, with the same agent and coordinator code as a live cluster."""
+    from fleetgrad.simulation.runner import simulate_scenario
+
     options = {"fleet.attack": attack, "learning.algorithm": algorithm, "seed": seed, "hours": hours}
     scenario = runs.load_scenario_with_options(scenario_path, overrides, options)
     with runs.show_progress(scenario) as report_progress:

@@ -70,7 +70,9 @@ class AdminClient:
         self.replicas = [replica for replica in config.replicas if replica_name in (None, replica.name)]
         if not self.replicas:
             raise InputError(f"replica_name={replica_name!r} is not a replica of {directory}")
-        self.send_request = AdminTransport(config, self.replicas, timeout_seconds).send_request
+        transport = AdminTransport(config, self.replicas, timeout_seconds)
+        self.send_request = transport.send_request
+        self.iterate_archive_file = transport.iterate_archive_file
 
     def list_agent_addresses(self) -> tuple[ReplicaAddress, ...]:
         """Return the replicas' addresses as an agent's `Identity` holds them."""

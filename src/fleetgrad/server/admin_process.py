@@ -4,6 +4,7 @@ import contextlib
 import logging
 import ssl
 from collections.abc import AsyncIterator, Iterable
+from functools import partial
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -14,6 +15,7 @@ from fleetgrad.server.admin.monitor import Monitor
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.admin.status import StatusCollector
+from fleetgrad.server.cluster.archive_copy import forward_archive_file
 from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session
 from fleetgrad.server.cluster.tls import create_admin_server_context, load_server_private_key
 from fleetgrad.server.follower import ArchiveFollower
@@ -50,7 +52,11 @@ async def serve_admin(config: ReplicaConfig) -> None:
         log = CommitLog(create_local_etcd_client(config, session))
         monitor = Monitor(config, follower, reader, log, StatusCollector(config, session, reader))
         service = AdminService(follower, reader, log, monitor, load_server_private_key(config))
-        admin_routes = [web.post(api.ADMIN_PATH, service.serve_request)]
+        archiver_url = config.format_local_url(address.archiver_port)
+        admin_routes = [
+            web.post(api.ADMIN_PATH, service.serve_request),
+            web.get(api.ARCHIVE_FILE_PATH, partial(forward_archive_file, session, archiver_url)),
+        ]
         async with (
             _serve_routes(host, address.admin_port, admin_routes, create_admin_server_context(config)),
             _serve_routes(host, address.metrics_port, monitor.list_public_routes(), None),

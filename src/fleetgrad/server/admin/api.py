@@ -12,6 +12,8 @@ from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device
 from fleetgrad.errors import FleetgradError
 
 ADMIN_PATH = "/v1/admin"
+ARCHIVE_FILE_PATH = "/v1/archive"
+"""`GET` returns the replica's database file, which may lag and is not verified."""
 MAX_REQUEST_BYTES = 1 << 20
 MAX_WRITE_BYTES = 1 << 19
 """The limit on the devices or names of one write. It bounds how long that entry can delay a round."""

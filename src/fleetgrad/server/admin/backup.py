@@ -1,7 +1,7 @@
 """Online, incremental backups, and restoring a cluster from one.
 
-A backup is a directory with an archive and the server key. Its archive is built by applying the log, like a
-replica's, so every entry is verified on the way and an interrupted run leaves a valid, shorter backup.
+A backup is a directory with an archive and the server key. The archive starts as a verified copy of a
+replica's file, and is then extended by applying the log, so an interrupted run never leaves an invalid one.
 """
 
 import contextlib
@@ -18,16 +18,20 @@ from fleetgrad.config.replica import ReplicaAddress
 from fleetgrad.coordinator.entries import hash_entry
 from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.errors import InputError
+from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
-from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.creation import create_cluster
+from fleetgrad.server.admin_client import AdminClient, UnavailableError
+from fleetgrad.server.cluster.archive_checks import receive_archive_file, remove_database
 from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
 from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_database import detect_damage
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
 
 ARCHIVE_FILE = "archive.sqlite"
+
+_DOWNLOAD_TIMEOUT_SECONDS = 600.0
+"""For starting a download. A replica sends no file during its own verification, which takes minutes."""
+_RETRY_INTERVAL_SECONDS = 1.0
 
 
 class BackupReport(msgspec.Struct, frozen=True):
@@ -61,6 +65,28 @@ def _lock_backup(backup_directory: Path) -> Iterator[None]:
         yield
 
 
+def _download_archive(client: AdminClient, path: Path) -> None:
+    """Copy the file of the first replica that delivers an intact one."""
+    failures: dict[str, FleetgradError] = {}
+    deadline = time.monotonic() + _DOWNLOAD_TIMEOUT_SECONDS
+    while replicas := [
+        r for r in client.replicas if not isinstance(failures.get(r.name), DamagedArchiveError)
+    ]:
+        for replica in replicas:
+            try:
+                with receive_archive_file(path) as file:
+                    file.writelines(client.iterate_archive_file(replica))
+            except (DamagedArchiveError, UnavailableError) as error:
+                failures[replica.name] = error
+            else:
+                return
+        if time.monotonic() > deadline:
+            break
+        time.sleep(_RETRY_INTERVAL_SECONDS)
+    causes = "; ".join(f"{name}: {error}" for name, error in failures.items())
+    raise UnavailableError(f"no replica delivered an intact archive ({causes})")
+
+
 def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
     head_index = client.get_head_index()
     if archive.head_index > 0:
@@ -87,9 +113,12 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                 write_file_durably(key_path, private_key)
             if key_path.read_bytes() != private_key:
                 raise InputError(f"{backup_directory} is a backup of another cluster")
-            archive_path.touch(0o600)
+            is_new = not archive_path.exists()
+            if is_new:
+                remove_database(archive_path)
+                _download_archive(client, archive_path)
             with contextlib.closing(Archive(archive_path)) as archive:
-                previous_index = archive.head_index
+                previous_index = 0 if is_new else archive.head_index
                 _copy_new_entries(client, archive)
                 state = archive.state
         return BackupReport(
@@ -121,6 +150,10 @@ def restore_backup(
     backup_directory: Path, cluster_directory: Path, addresses: Sequence[ReplicaAddress]
 ) -> RestoreReport:
     """Write a new cluster directory that continues the backup's log. The backup is not modified."""
+    from fleetgrad.server.cluster.creation import (
+        create_cluster,  # imports SciPy, which a backup does not need
+    )
+
     with _report_file_errors(backup_directory):
         private_key = _read_server_key(backup_directory)
         cluster_directory.absolute().parent.mkdir(parents=True, exist_ok=True)

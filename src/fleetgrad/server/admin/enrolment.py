@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import msgspec
 
-from fleetgrad.agent.identity import Identity, ReplicaAddress, read_identity, write_identity
+from fleetgrad.agent.identity import Identity, read_identity, write_identity
 from fleetgrad.config.tables import Table, read_table
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
@@ -54,7 +54,7 @@ class Provisioner:
 
     def __init__(self, client: AdminClient, output_directory: Path) -> None:
         self._output_directory = output_directory
-        replicas = tuple(ReplicaAddress(r.host, r.agent_udp_port, r.agent_http_port) for r in client.replicas)
+        replicas = client.list_agent_addresses()
         self._template = Identity(
             "", b"", client.get_server_key().public_key, replicas, client.get_job().spec
         )

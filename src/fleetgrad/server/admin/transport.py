@@ -3,7 +3,7 @@
 import contextlib
 import http.client
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -19,6 +19,7 @@ Document = TypeVar("Document")
 _CONNECT_TIMEOUT_SECONDS = 1.0
 _RESPONSE_TIMEOUT_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 0.1
+_CHUNK_BYTES = 4 << 20
 
 
 class AdminTransport:
@@ -32,7 +33,7 @@ class AdminTransport:
         self._timeout_seconds = timeout_seconds
         self._replica_index = 0
 
-    def _post_request(self, replica: ReplicaAddress, body: bytes) -> bytes:
+    def _iterate_response(self, replica: ReplicaAddress, path: str, body: bytes | None) -> Iterator[bytes]:
         connection = http.client.HTTPSConnection(
             replica.host, replica.admin_port, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._ssl_context
         )
@@ -40,15 +41,21 @@ class AdminTransport:
             with contextlib.closing(connection):
                 connection.connect()
                 connection.sock.settimeout(_RESPONSE_TIMEOUT_SECONDS)
-                connection.request("POST", api.ADMIN_PATH, body)
+                connection.request("GET" if body is None else "POST", path, body)
                 response = connection.getresponse()
-                content = response.read()
+                if response.status != 200:
+                    error_type = InputError if response.status < 500 else UnavailableError
+                    raise error_type(response.read().decode(errors="replace"))
+                while chunk := response.read(_CHUNK_BYTES):
+                    yield chunk
+                if response.length:
+                    raise UnavailableError(f"the response ended with missing_bytes={response.length}")
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
-        if response.status != 200:
-            error_type = InputError if response.status < 500 else UnavailableError
-            raise error_type(content.decode(errors="replace"))
-        return content
+
+    def iterate_archive_file(self, replica: ReplicaAddress) -> Iterator[bytes]:
+        """Yield the content of the replica's database file. The caller verifies it."""
+        return self._iterate_response(replica, api.ARCHIVE_FILE_PATH, None)
 
     def send_request(
         self, request: api.Request, schema: type[Document], timeout_seconds: float | None = None
@@ -63,7 +70,7 @@ class AdminTransport:
             first_index = self._replica_index
             for index in [*range(first_index, len(replicas)), *range(first_index)]:
                 try:
-                    content = self._post_request(replicas[index], body)
+                    content = b"".join(self._iterate_response(replicas[index], api.ADMIN_PATH, body))
                 except UnavailableError as error:
                     failures[replicas[index].name] = str(error)
                 else:

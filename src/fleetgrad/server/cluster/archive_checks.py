@@ -2,10 +2,13 @@
 
 import contextlib
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from fleetgrad.coordinator.entries import ChainError
 from fleetgrad.server.cluster.archive_tables import find_any_mismatch, find_recent_mismatch
+from fleetgrad.server.cluster.files import sync_path
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
 
@@ -35,3 +38,26 @@ def verify_archive(path: Path, is_complete: bool = True) -> None:
         archive.refresh()
         if damage := _find_damage(archive, is_complete):
             raise DamagedArchiveError(f"the archive {path} is damaged: {damage}")
+
+
+def remove_database(path: Path) -> None:
+    """Also remove its write-ahead log, which SQLite would apply to the next file of that name."""
+    for suffix in ("-wal", "-shm", ""):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def receive_archive_file(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file for a copy of an archive, which becomes the absent `path` if it is intact."""
+    staging_path = path.with_name(f"{path.name}.partial")
+    remove_database(staging_path)
+    try:
+        staging_path.touch(0o600)
+        with staging_path.open("wb") as file:
+            yield file
+        verify_archive(staging_path)
+        sync_path(staging_path)
+        staging_path.rename(path)
+        sync_path(path.parent)
+    finally:
+        remove_database(staging_path)

@@ -11,13 +11,15 @@ from pathlib import Path
 import aiohttp
 from aiohttp import web
 
-from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.cluster.archive_checks import receive_archive_file, remove_database
 from fleetgrad.server.cluster.archiver_client import FILE_PATH, ArchiverClient
-from fleetgrad.server.cluster.files import sync_path
 from fleetgrad.storage.archive import DamagedArchiveError
 
 _CHUNK_BYTES = 4 << 20
 _STALL_TIMEOUT_SECONDS = 30.0
+_DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(
+    sock_connect=_STALL_TIMEOUT_SECONDS, sock_read=_STALL_TIMEOUT_SECONDS
+)
 _RETRY_SECONDS = 5.0
 _MAX_ATTEMPT_COUNT = 120
 
@@ -62,48 +64,53 @@ class ArchiveFileServer:
             return response
 
 
+async def forward_archive_file(
+    session: aiohttp.ClientSession, archiver_url: str, request: web.Request
+) -> web.StreamResponse:
+    """Answer `request` with the archiver's file, for a client that cannot reach the archiver's port."""
+    response = web.StreamResponse()
+    try:
+        async with session.get(
+            archiver_url + FILE_PATH, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True
+        ) as source:
+            response.content_length = source.content_length
+            await response.prepare(request)
+            async for chunk in source.content.iter_any():
+                await response.write(chunk)
+    except (aiohttp.ClientError, OSError) as error:
+        if not response.prepared:
+            raise web.HTTPServiceUnavailable(text=f"the archiver cannot send its file: {error}") from error
+        response.force_close()
+    return response
+
+
 async def _download_file(session: aiohttp.ClientSession, url: str, path: Path) -> None:
     """Wait for a peer that is verifying its archive: that is still far faster than applying its entries."""
-    timeout = aiohttp.ClientTimeout(sock_connect=_STALL_TIMEOUT_SECONDS, sock_read=_STALL_TIMEOUT_SECONDS)
     for _ in range(_MAX_ATTEMPT_COUNT):
-        response = await session.get(url, timeout=timeout)
+        response = await session.get(url, timeout=_DOWNLOAD_TIMEOUT)
         if response.status != web.HTTPServiceUnavailable.status_code:
             break
         response.close()
         await asyncio.sleep(_RETRY_SECONDS)
     async with response:
         response.raise_for_status()
-        with path.open("wb") as file:
+        with receive_archive_file(path) as file:
             async for chunk in response.content.iter_any():
                 file.write(chunk)
-
-
-def _remove_database(path: Path) -> None:
-    """Also remove its write-ahead log, which SQLite would apply to the next file of that name."""
-    for suffix in ("-wal", "-shm", ""):
-        path.with_name(path.name + suffix).unlink(missing_ok=True)
 
 
 async def copy_archive_from_peer(
     session: aiohttp.ClientSession, peers: Sequence[ArchiverClient], path: Path
 ) -> None:
     """Create the absent archive at `path` from the first peer that delivers an intact one, if any does."""
-    staging_path = path.with_name(f"{path.name}.partial")
-    _remove_database(path)
-    _remove_database(staging_path)
+    remove_database(path)
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
     for peer, status in zip(peers, statuses, strict=True):
         if status is None or status.head_index == 0:
             continue
         logger.info("copying the archive of %s at head_index=%d", peer.url, status.head_index)
         try:
-            await _download_file(session, peer.url + FILE_PATH, staging_path)
-            verify_archive(staging_path)
-            sync_path(staging_path)
-            staging_path.rename(path)
-            sync_path(path.parent)
+            await _download_file(session, peer.url + FILE_PATH, path)
             return
         except (aiohttp.ClientError, OSError, sqlite3.OperationalError, DamagedArchiveError) as error:
             logger.warning("cannot copy the archive of %s: %s", peer.url, error)
-        finally:
-            _remove_database(staging_path)

@@ -2,6 +2,7 @@
 
 import datetime
 import ipaddress
+import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
@@ -14,6 +15,17 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 # A wrong clock must not partition the cluster, so validity is unbounded (RFC 5280, section 4.1.2.5).
 _NOT_VALID_BEFORE = datetime.datetime(1950, 1, 2, tzinfo=datetime.UTC)
 _NOT_VALID_AFTER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
+_AUTHORITY_KEY_USAGE = x509.KeyUsage(
+    digital_signature=False,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    key_cert_sign=True,
+    crl_sign=True,
+    encipher_only=False,
+    decipher_only=False,
+)
 
 
 @dataclass(frozen=True)
@@ -43,9 +55,18 @@ def _create_identity(
     common_name: str, issuer: Identity | None, extensions: Sequence[x509.ExtensionType]
 ) -> Identity:
     """Create a key and its certificate. Without `issuer`, the result is a self-signed authority."""
-    private_key = ec.generate_private_key(ec.SECP256R1())
-    signing_key = issuer.private_key if issuer else private_key
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+    return _certify_key(ec.generate_private_key(ec.SECP256R1()), subject, issuer, extensions)
+
+
+def _certify_key(
+    private_key: ec.EllipticCurvePrivateKey,
+    subject: x509.Name,
+    issuer: Identity | None,
+    extensions: Sequence[x509.ExtensionType],
+) -> Identity:
+    signing_key = issuer.private_key if issuer else private_key
+    is_authority = _AUTHORITY_KEY_USAGE in extensions
     builder = (
         x509.CertificateBuilder()
         .subject_name(subject)
@@ -54,7 +75,7 @@ def _create_identity(
         .serial_number(x509.random_serial_number())
         .not_valid_before(_NOT_VALID_BEFORE)
         .not_valid_after(_NOT_VALID_AFTER)
-        .add_extension(x509.BasicConstraints(ca=issuer is None, path_length=None), critical=True)
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(private_key.public_key()), critical=False)
         .add_extension(
             x509.AuthorityKeyIdentifier.from_issuer_public_key(signing_key.public_key()), critical=False
@@ -73,18 +94,13 @@ def _parse_host(host: str) -> x509.GeneralName:
 
 
 def create_authority(common_name: str) -> Identity:
-    key_usage = x509.KeyUsage(
-        digital_signature=False,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        key_cert_sign=True,
-        crl_sign=True,
-        encipher_only=False,
-        decipher_only=False,
-    )
-    return _create_identity(common_name, None, [key_usage])
+    """The random suffix gives successive authorities distinct names, by which a verifier finds an issuer."""
+    return _create_identity(f"{common_name} {secrets.token_hex(4)}", None, [_AUTHORITY_KEY_USAGE])
+
+
+def cross_sign_authority(authority: Identity, issuer: Identity) -> Identity:
+    """Return an intermediate certificate, with which those who trust only `issuer` accept `authority`."""
+    return _certify_key(authority.private_key, authority.certificate.subject, issuer, [_AUTHORITY_KEY_USAGE])
 
 
 def issue_replica_identity(authority: Identity, name: str, host: str) -> Identity:

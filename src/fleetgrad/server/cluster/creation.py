@@ -26,15 +26,9 @@ from fleetgrad.config.replica import (
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.genesis import create_genesis_entry, read_job
 from fleetgrad.errors import InputError
-from fleetgrad.server.cluster import tls
 from fleetgrad.server.cluster.addresses import normalize_host, select_listen_host
 from fleetgrad.server.cluster.archive_checks import verify_archive
-from fleetgrad.server.cluster.certificates import (
-    Identity,
-    create_authority,
-    issue_administrator_identity,
-    issue_replica_identity,
-)
+from fleetgrad.server.cluster.credentials import create_credentials, write_replica_credentials
 from fleetgrad.server.cluster.files import sync_path, write_file_durably
 from fleetgrad.storage.archive import Archive
 
@@ -60,7 +54,7 @@ def create_cluster(
         with tempfile.TemporaryDirectory(dir=directory.parent, prefix=f".{directory.name}-") as temporary:
             staging = ClusterLayout(Path(temporary) / "cluster")
             server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
-            _write_credentials(staging, addresses, bytes(server_key))
+            create_credentials(staging, addresses, bytes(server_key))
             _write_configs(staging, addresses, bytes(server_key.public_key).hex())
             _write_archives(staging, addresses, source)
             staging.directory.rename(directory)
@@ -81,9 +75,22 @@ def check_existing_cluster(
     ):
         if value not in (None, existing_value):
             raise InputError(f"{name}={value}, but the cluster in {layout.directory} has {existing_value}")
-    if job is not None and layout.job_path.read_bytes() != _encode_job(job):
+    if job is None:
+        return
+    # Decoding gives the keys that an earlier release did not write their defaults.
+    try:
+        existing_job = msgspec.json.decode(layout.job_path.read_bytes(), type=JobConfig)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{layout.job_path}: {error}") from error
+    tables, existing_tables = (msgspec.json.decode(_encode_job(j)) for j in (job, existing_job))
+    if differences := [
+        f"{table_name}.{key}={existing_tables[table_name].get(key)!r}"
+        for table_name, table in tables.items()
+        for key, value in table.items()
+        if existing_tables[table_name].get(key) != value
+    ]:
         raise InputError(
-            f"the cluster in {layout.directory} was created for another job ({layout.job_path}); "
+            f"the cluster in {layout.directory} has another job, with {', '.join(differences)}; "
             "omit --scenario and --set, or choose another --directory"
         )
 
@@ -98,61 +105,26 @@ def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
     if name not in (names := [address.name for address in addresses]):
         raise InputError(f"name={name!r} is not one of replicas={names}")
     host = normalize_host(host)
-    try:
-        authority = Identity.decode(
-            (layout.authority_path / "replica" / tls.CERTIFICATE_FILE).read_bytes(),
-            (layout.authority_path / "replica" / tls.PRIVATE_KEY_FILE).read_bytes(),
-        )
-    except (OSError, ValueError) as error:
-        raise InputError(
-            f"cannot read the certificate authority in {layout.authority_path}: {error}"
-        ) from error
     server_public_key = load_endpoints(layout.endpoints_path).server_public_key
-    _write_identity(_get_credentials_path(layout, name), issue_replica_identity(authority, name, host))
     addresses = tuple(msgspec.structs.replace(a, host=host) if a.name == name else a for a in addresses)
-    _write_configs(layout, addresses, server_public_key)
-
-
-def _get_credentials_path(layout: ClusterLayout, name: str) -> Path:
-    return layout.directory / name / "credentials"
-
-
-def _write_identity(directory: Path, identity: Identity) -> None:
-    write_file_durably(directory / tls.PRIVATE_KEY_FILE, identity.encode_private_key())
-    write_file_durably(directory / tls.CERTIFICATE_FILE, identity.encode_certificate())
-
-
-def _write_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_key: bytes) -> None:
-    replica_authority = create_authority("fleetgrad replicas")
-    administrator_authority = create_authority("fleetgrad administrators")
-    _write_identity(layout.authority_path / "replica", replica_authority)
-    _write_identity(layout.authority_path / "administrator", administrator_authority)
-    directory = _get_credentials_path(layout, "administrator")
-    _write_identity(directory, issue_administrator_identity(administrator_authority))
-    write_file_durably(directory / tls.REPLICA_AUTHORITY_FILE, replica_authority.encode_certificate())
-    for address in addresses:
-        directory = _get_credentials_path(layout, address.name)
-        _write_identity(directory, issue_replica_identity(replica_authority, address.name, address.host))
-        write_file_durably(directory / tls.REPLICA_AUTHORITY_FILE, replica_authority.encode_certificate())
-        write_file_durably(
-            directory / tls.ADMINISTRATOR_AUTHORITY_FILE, administrator_authority.encode_certificate()
-        )
-        write_file_durably(directory / tls.SERVER_KEY_FILE, server_key)
+    write_replica_credentials(layout, addresses[names.index(name)])
+    _write_configs(layout, addresses, server_public_key, moved_name=name)
 
 
 def _write_configs(
-    layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_public_key: str
+    layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_public_key: str, moved_name: str = ""
 ) -> None:
-    """Settings that an operator changed in an existing `replica.toml` are kept."""
+    """An existing `replica.toml` keeps its settings, except the `listen_host` of `moved_name`."""
     for address in addresses:
         path = layout.get_replica_config_path(address.name)
         table = {
             "name": address.name,
             "gateway_worker_count": len(address.gateway_ports),
             **(read_toml(path) if path.exists() else {}),
-            "listen_host": select_listen_host(address.host),
             "replicas": msgspec.to_builtins(addresses),
         }
+        if address.name == moved_name or "listen_host" not in table:
+            table["listen_host"] = select_listen_host(address.host)
         write_file_durably(path, msgspec.toml.encode(convert_table(table, ReplicaConfig, str(path))))
     write_file_durably(
         layout.administrator_config_path, msgspec.toml.encode(AdministratorConfig(tuple(addresses)))

@@ -1,0 +1,35 @@
+"""A row that changes under a running replica: no wrong answer, no damaged backup, and a repair."""
+
+import contextlib
+import signal
+import sqlite3
+
+import pytest
+
+from fleetgrad.protocol.messages import Query, Reply
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.cluster.local import LocalCluster
+from tests.server.harness import JOB, enrol_wire_device, run_command, wait_until
+
+
+@pytest.mark.cluster
+def test_lost_decision_is_not_answered_as_unknown_and_is_repaired(tmp_path):
+    with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+        directory, config = cluster.layout.directory, cluster.configs["replica-0"]
+        device = enrol_wire_device(AdminClient(directory), "device")
+        submission = device.create_submission(0)
+        outcome = device.wait_for_outcome(submission)
+        assert device.query_outcome(config.address, submission) == outcome
+        # A stopped learner cannot notice the damage before the backup does.
+        cluster.signal_process("replica-0", "learner", signal.SIGSTOP)
+        with contextlib.closing(sqlite3.connect(config.archive_path, 60)) as connection, connection:
+            assert connection.execute("DELETE FROM decisions").rowcount == 1
+
+        run_command(directory, "backup", "create", tmp_path / "backup")  # tries replica-0 first
+        verify_archive(tmp_path / "backup" / "archive.sqlite")
+
+        query = Query(submission.sequence, submission.compute_digest())
+        assert not isinstance(device.send_request(config.address, queries=(query,)), Reply)
+        wait_until(lambda: list(config.data_path.glob("damaged-archive-*")))
+        assert device.query_outcome(config.address, submission) == outcome
