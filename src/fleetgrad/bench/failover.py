@@ -17,7 +17,7 @@ from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.server.round_clock import get_round_wall_seconds
-from fleetgrad.simulation.faults.live.testbed import Testbed, open_testbed, wait_until
+from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, open_testbed, wait_until
 from fleetgrad.simulation.history.events import RequestSent
 from fleetgrad.simulation.history.files import list_history_files, read_client_history
 from fleetgrad.simulation.shard import format_member_name
@@ -30,10 +30,19 @@ _OBSERVED_VERSION_COUNT = 2
 _TIMEOUT_ROUNDS = 20
 
 
-class _Trial(NamedTuple):
+class Trial(NamedTuple):
     target: str
     kill_seconds_before_close: float
     commit_delay_seconds: float
+    round_delay_seconds: float
+    """Until the two rounds are committed, as versions or as pauses. The fleet cannot delay that."""
+    pause_reasons: list[str]
+
+
+class Commit(NamedTuple):
+    time: float
+    """When the archive holds the round, which is when its gateway can acknowledge it."""
+    pause_reason: str
 
 
 def _get_close_time(archive: Archive) -> float:
@@ -41,23 +50,52 @@ def _get_close_time(archive: Archive) -> float:
     return state.round_unix_time + state.next_close_seconds / state.config.time_scale
 
 
-def _wait_for_version(archive: Archive, version: int) -> float:
-    """Return the time at which the archive holds `version`, which is when its gateway can acknowledge it."""
+def _observe_rounds(archive: Archive, version_count: int) -> list[Commit]:
+    """Return the rounds after the archive's state, until `version_count` of them have created a version."""
+    commits: list[Commit] = []
+    first_round, last_version = archive.state.round_index, archive.state.version + version_count
 
-    def has_version() -> bool:
+    def has_last_version() -> bool:
         archive.refresh()
-        return archive.state.version >= version
+        rounds = archive.iterate_rounds(first_round + len(commits))
+        commits.extend(Commit(time.time(), body.pause_reason) for body in rounds)
+        return archive.state.version >= last_version
 
-    wait_until(has_version, f"version={version}", _TIMEOUT_ROUNDS * get_round_wall_seconds(archive.state))
-    return time.time()
+    timeout_seconds = _TIMEOUT_ROUNDS * version_count * get_round_wall_seconds(archive.state)
+    try:
+        wait_until(has_last_version, f"version={last_version}", timeout_seconds)
+    except LivenessError as error:
+        rounds = f"round_count={len(commits)} ended with pause_reason={archive.state.pause_reason!r}"
+        raise LivenessError(f"{error}; {rounds}") from error
+    return commits
+
+
+def _get_max_delay(commits: list[Commit], close_time: float, round_seconds: float) -> float:
+    return max(
+        commit.time - (close_time + offset * round_seconds)
+        for offset, commit in enumerate(commits[:_OBSERVED_VERSION_COUNT])
+    )
+
+
+def create_trial(
+    target: str, kill_time: float, commits: list[Commit], close_time: float, round_seconds: float
+) -> Trial:
+    """Tell a late cluster from a fleet that sends too few gradients. Either one delays the next version."""
+    return Trial(
+        target,
+        close_time - kill_time,
+        _get_max_delay([commit for commit in commits if not commit.pause_reason], close_time, round_seconds),
+        _get_max_delay(commits, close_time, round_seconds),
+        [commit.pause_reason for commit in commits if commit.pause_reason],
+    )
 
 
 def _measure_normal_delays(archive: Archive, version_count: int) -> list[float]:
-    _wait_for_version(archive, archive.state.version + 1)
+    _observe_rounds(archive, 1)
     delays = []
     for _ in range(version_count):
         close_time = _get_close_time(archive)
-        delays.append(_wait_for_version(archive, archive.state.version + 1) - close_time)
+        delays.append(_observe_rounds(archive, 1)[-1].time - close_time)
     return delays
 
 
@@ -66,11 +104,10 @@ async def _move_etcd_leadership(cluster: LocalCluster, source_name: str, target_
         source, target = (
             create_local_etcd_client(cluster.configs[n], session) for n in (source_name, target_name)
         )
-        request = {"targetID": str((await target.get_status()).header.member_id)}
-        await source.call("maintenance/transfer-leadership", request, dict, timeout_seconds=10)
+        await source.transfer_leadership((await target.get_status()).header.member_id)
 
 
-def _run_trial(testbed: Testbed, target: str, kill_seconds_before_close: float) -> _Trial:
+def _run_trial(testbed: Testbed, target: str, kill_seconds_before_close: float) -> Trial:
     """Kill the active learner, or its whole replica while that also leads etcd."""
     cluster = testbed.cluster
     leader_name = cluster.find_learner_leader()
@@ -78,10 +115,10 @@ def _run_trial(testbed: Testbed, target: str, kill_seconds_before_close: float) 
     if target == "replica":
         asyncio.run(_move_etcd_leadership(cluster, cluster.find_etcd_leader(), leader_name))
     with testbed.open_archive(next(name for name in cluster.names if name != leader_name)) as archive:
-        _wait_for_version(archive, archive.state.version + 1)
+        _observe_rounds(archive, 1)
         if cluster.find_learner_leader() != leader_name:
             return _run_trial(testbed, target, kill_seconds_before_close)
-        version, close_time = archive.state.version, _get_close_time(archive)
+        close_time = _get_close_time(archive)
         time.sleep(max(close_time - kill_seconds_before_close - time.time(), 0))
         kill_time = time.time()
         if target == "replica":
@@ -89,14 +126,11 @@ def _run_trial(testbed: Testbed, target: str, kill_seconds_before_close: float) 
         else:
             cluster.signal_process(leader_name, "learner", signal.SIGKILL)
         round_seconds = get_round_wall_seconds(archive.state)
-        delay_seconds = max(
-            _wait_for_version(archive, version + 1 + offset) - (close_time + offset * round_seconds)
-            for offset in range(_OBSERVED_VERSION_COUNT)
-        )
+        commits = _observe_rounds(archive, _OBSERVED_VERSION_COUNT)
     if target == "replica":
         cluster.start_replica(leader_name)
     cluster.wait_until_ready()
-    return _Trial(target, close_time - kill_time, delay_seconds)
+    return create_trial(target, kill_time, commits, close_time, round_seconds)
 
 
 def _read_honest_request_times(directory: Path, fleet: FleetConfig) -> np.ndarray:
@@ -129,6 +163,7 @@ def run_failover_benchmark(
     A delay is in wall seconds from the scheduled close of a round to its version in a surviving replica's
     archive, so it includes the normal commit. Half of the kills fall anywhere in a round, and half within a
     normal commit. `time_scale` shortens the rounds and multiplies the load; it shortens no server timeout.
+    A fleet that lacks CPU time makes rounds pause, which raises the commit delay but not the round delay.
     """
     if trial_count < 1 or agent_count < 100 or time_scale <= 0:
         raise InputError(
@@ -150,7 +185,8 @@ def run_failover_benchmark(
                 with testbed.open_archive(cluster.names[0]) as archive:
                     _measure_normal_delays(archive, _WARM_UP_VERSION_COUNT)
                     baseline_start = time.time()
-                    normal_delay = statistics.median(_measure_normal_delays(archive, _BASELINE_VERSION_COUNT))
+                    normal_delays = _measure_normal_delays(archive, _BASELINE_VERSION_COUNT)
+                normal_delay = statistics.median(normal_delays)
                 trials_start, trials = time.time(), []
                 for index in range(trial_count):
                     offset = rng.uniform(-normal_delay, 0) if index % 2 else rng.uniform(0, round_seconds)
@@ -166,7 +202,10 @@ def run_failover_benchmark(
     return {
         "max_commit_delay_seconds": max(delays),
         "median_commit_delay_seconds": statistics.median(delays),
+        "max_round_delay_seconds": max(trial.round_delay_seconds for trial in trials),
+        "paused_round_count": sum(len(trial.pause_reasons) for trial in trials),
         "normal_commit_delay_seconds": normal_delay,
+        "max_normal_commit_delay_seconds": max(normal_delays),
         "normal_honest_requests_per_round": float(normal_count),
         "max_honest_traffic_ratio": float(peak_count / normal_count),
         "acknowledged_submission_count": check.acknowledged_submission_count,

@@ -1,7 +1,8 @@
 """Bounded state: a month of versions in minutes, on a real three-replica cluster.
 
 The benchmark takes the learner's place and appends generated rounds of real size. Everything after the
-append is the product: etcd, trimming, the archivers, and the processes that follow the archives.
+append is the product: etcd, trimming, the archivers, and the processes that follow the archives. Monitoring,
+an administrator and a few devices read from every replica meanwhile, so that those processes' caches fill.
 """
 
 import asyncio
@@ -12,17 +13,20 @@ import time
 from pathlib import Path
 from typing import Any
 
+from fleetgrad.bench.soak_study.readers import run_readers
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.cluster.connections import open_commit_log
 from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.simulation.faults.live.clients import enrol_identities
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import CommitLog, NoQuorumError
 
 _VERSIONS_PER_YEAR = 365.25 * 86_400 / 30
 _SAMPLE_COUNT = 10
+_READER_COUNT = 16
 _MAX_ARCHIVE_LAG = 64
 _REPAIR_TIMEOUT_SECONDS = 7200.0
 _MEGABYTE = 1e6
@@ -81,6 +85,8 @@ async def _write_history(
     samples, digests = [], {}
     with contextlib.ExitStack() as stack:
         archives = _open_archives(cluster, stack)
+        reader_identities = enrol_identities(cluster.layout.directory, "reader", _READER_COUNT)
+        await _wait_for_archives(archives, 2)
         rounds = RoundGenerator(archives[0].state, seed)
         async with open_commit_log(cluster.configs[cluster.names[0]]) as log:
 
@@ -93,8 +99,9 @@ async def _write_history(
                 samples.append(_sample_resources(cluster, rounds, phase))
                 digests[rounds.state.version] = rounds.coefficients.digest
 
-            for index, entry in enumerate(rounds.create_enrolments(), 2):
+            for index, entry in enumerate(rounds.create_enrolments(), 3):
                 await _append_entry(log, index, entry)
+            stack.enter_context(run_readers(cluster, reader_identities, seed))
             for sample_number in range(1, _SAMPLE_COUNT + 1):
                 await append_rounds(
                     version_count * sample_number // _SAMPLE_COUNT - rounds.state.version, "training"

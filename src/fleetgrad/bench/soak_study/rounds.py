@@ -21,7 +21,7 @@ _FILTERED_FRACTION = 0.2
 
 
 class RoundGenerator:
-    """Extends a log that holds only its genesis entry. `state` and `coefficients` follow each entry."""
+    """Extends a log that holds no round yet. `state` and `coefficients` follow each entry."""
 
     def __init__(self, state: State, seed: int) -> None:
         self.state = state

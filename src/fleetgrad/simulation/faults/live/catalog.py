@@ -7,6 +7,7 @@ import statistics
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import get_args
 
 from fleetgrad.coordinator.manifest import decode_manifest
@@ -20,6 +21,7 @@ PROCESS_NAMES = ("supervisor", "etcd", "archiver", "gateway-0", "learner", "admi
 FLOOD_REQUESTS_PER_SECOND = 5000
 MIN_HONEST_SHARE_DURING_FLOOD = 0.75
 _FLOOD_ROUND_COUNT = 8
+_BUSY_PROCESS_COUNT = 2
 _AMBIGUOUS_SECONDS = 3.0
 """Longer than the learner's timeout for an append."""
 _CORRUPTIBLE_FILES = {
@@ -192,16 +194,28 @@ def corrupt_disk(pattern: str, injector: Injector) -> None:
         injector.corrupt_file(max(injector.get_data_path(name).glob(pattern)))
 
 
-def corrupt_archive_rows(injector: Injector) -> None:
+def _corrupt_decisions(archive_path: Path) -> None:
     """Flip one bit in each recent key of the index of decisions. The file's structure stays valid."""
-    [name] = injector.choose_replicas(1)
-    archive_path = injector.cluster.configs[name].archive_path
-    with injector.kill_replicas([name]), contextlib.closing(sqlite3.connect(archive_path)) as connection:
+    with contextlib.closing(sqlite3.connect(archive_path)) as connection, connection:
         connection.execute(
             "UPDATE OR IGNORE decisions SET sequence = sequence | 1 << 20 "
             "WHERE entry_index > (SELECT max(entry_index) - 4 FROM decisions)"
         )
-        connection.commit()
+
+
+def corrupt_archive_rows(injector: Injector) -> None:
+    [name] = injector.choose_replicas(1)
+    with injector.kill_replicas([name]):
+        _corrupt_decisions(injector.cluster.configs[name].archive_path)
+
+
+def corrupt_running_archive(injector: Injector) -> None:
+    """No restart reveals the damage. The clients' retries and queries must, and must start the repair."""
+    [name] = injector.choose_replicas(1)
+    data_path = injector.get_data_path(name)
+    damaged_paths = set(data_path.glob("damaged-archive-*"))
+    _corrupt_decisions(injector.cluster.configs[name].archive_path)
+    wait_until(lambda: set(data_path.glob("damaged-archive-*")) - damaged_paths, f"{name} to start a repair")
 
 
 def fill_disks(injector: Injector) -> None:
@@ -264,6 +278,15 @@ def flood_gateways(injector: Injector) -> None:
         )
 
 
+def kill_leader_without_cpu_time(injector: Injector) -> None:
+    """All replicas share one core with busy processes, and lose their leader."""
+    name = injector.cluster.find_learner_leader() or injector.cluster.names[0]
+    with injector.starve_replicas(_BUSY_PROCESS_COUNT):
+        injector.cluster.kill_replicas(name)
+        injector.expect_progress_without([name])
+    injector.cluster.start_replica(name)
+
+
 FAULTS: dict[str, Callable[[Injector], None]] = {
     **{f"kill/{name}": partial(kill_process, name) for name in PROCESS_NAMES},
     "kill/minority": kill_minority,
@@ -299,8 +322,10 @@ FAULTS: dict[str, Callable[[Injector], None]] = {
         f"disk/corrupt_{name}": partial(corrupt_disk, pattern) for name, pattern in _CORRUPTIBLE_FILES.items()
     },
     "disk/corrupt_archive_rows": corrupt_archive_rows,
+    "disk/corrupt_running_archive": corrupt_running_archive,
     "disk/full": fill_disks,
     "operator/rollback": roll_back_during_step,
     "operator/pause": pause_training_during_failover,
     "load/flood": flood_gateways,
+    "load/cpu_starvation": kill_leader_without_cpu_time,
 }

@@ -12,8 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from fleetgrad.agent.identity import Identity, ReplicaAddress
-from fleetgrad.config.replica import load_endpoints
+from fleetgrad.agent.identity import Identity
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, Refusal, RefusalReason, Reply
@@ -30,9 +29,9 @@ class _Connection(NamedTuple):
 
 
 def enrol_identities(cluster_directory: Path, name_prefix: str, count: int) -> list[Identity]:
-    admin, endpoints = AdminClient(cluster_directory), load_endpoints(cluster_directory)
-    replicas = tuple(ReplicaAddress(r.host, r.udp_port, r.http_port) for r in endpoints.replicas)
-    server_public_key, spec = bytes.fromhex(endpoints.server_public_key), admin.get_job().spec
+    admin = AdminClient(cluster_directory)
+    replicas, spec = admin.list_agent_addresses(), admin.get_job().spec
+    server_public_key = admin.get_server_key().public_key
     identities = [
         Identity(f"{name_prefix}-{index}", os.urandom(KEY_SIZE), server_public_key, replicas, spec)
         for index in range(count)

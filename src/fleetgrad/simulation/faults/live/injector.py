@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
+import os
 import random
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -14,6 +17,7 @@ import psutil
 
 from fleetgrad.protocol.messages import Refusal, RefusalReason
 from fleetgrad.server.cluster.markers import MarkerStore
+from fleetgrad.server.cluster.processes import create_parent_death_hook
 from fleetgrad.simulation.faults.live.failpoints import STAGES, Failpoints
 from fleetgrad.simulation.faults.live.sandbox import Sandbox
 from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, wait_until
@@ -100,6 +104,31 @@ class Injector:
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.send_signal(signal.SIGCONT)
+
+    def _set_affinity(self, cores: set[int]) -> None:
+        for name in self.cluster.running_names:
+            for process in self.cluster.list_processes(name).values():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    for thread in process.threads():
+                        with contextlib.suppress(ProcessLookupError):
+                            os.sched_setaffinity(thread.id, cores)
+
+    @contextlib.contextmanager
+    def starve_replicas(self, busy_process_count: int) -> Iterator[None]:
+        """Confine all replicas to one core, which `busy_process_count` endless loops also use."""
+        cores = os.sched_getaffinity(0)
+        shared_cores = {self.rng.choice(sorted(cores))}
+        with contextlib.ExitStack() as stack:
+            for _ in range(busy_process_count):
+                command = [sys.executable, "-c", "while True: pass"]
+                process = stack.enter_context(
+                    subprocess.Popen(command, preexec_fn=create_parent_death_hook())
+                )
+                stack.callback(process.kill)
+                os.sched_setaffinity(process.pid, shared_cores)
+            stack.callback(self._set_affinity, cores)
+            self._set_affinity(shared_cores)
+            yield
 
     def drop_packets(
         self, sources: Sequence[str], destinations: Sequence[str], selector: str = ""
