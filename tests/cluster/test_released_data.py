@@ -1,0 +1,105 @@
+"""A cluster directory, its archives and a backup that commit 6982be0 wrote must open whole.
+
+The fixture is a stopped cluster on three loopback addresses, with etcd's files. It has two devices, whose
+private keys are 32 bytes of 1 and of 2, a revocation, a rollback, a changed setting and a pause.
+`expected.json` holds that release's answers. Never regenerate it; add another for a later release.
+"""
+
+import contextlib
+import fcntl
+import json
+import sqlite3
+import tarfile
+import tempfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from fleetgrad.coordinator.entries import hash_entry
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.storage import archive_schema
+from fleetgrad.storage.archive import Archive
+from tests.server.harness import WireDevice, run_command
+
+FIXTURE_PATH = Path(__file__).with_name("fixtures") / "written-by-6982be0.tar.xz"
+
+
+@pytest.fixture
+def expected(tmp_path):
+    with tarfile.open(FIXTURE_PATH) as fixture:
+        fixture.extractall(tmp_path, filter="data")
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+@pytest.fixture
+def fixture_addresses():
+    """etcd's files hold the addresses, so test runs on one machine take turns."""
+    with (Path(tempfile.gettempdir()) / "fleetgrad-released-data.lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+def read_format_version(path):
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        return connection.execute("PRAGMA user_version").fetchone()[0]
+
+
+def assert_archive_is_whole(path, expected, read_only):
+    with contextlib.closing(Archive(path, read_only)) as archive:
+        entry_count, digests = expected["entry_count"], expected["policy_digests"]
+        assert hash_entry(archive.read_entries(1, entry_count)[-1]).hex() == expected["head_hash"]
+        assert [archive.get_coefficients(v).digest.hex() for v in range(len(digests))] == digests
+        for outcome in expected["outcomes"]:
+            assert archive.find_decision(1, outcome["sequence"]).version == outcome["version"]
+        assert archive.find_revoked([1, 2]) == {2}
+    verify_archive(path)
+
+
+@pytest.mark.parametrize("name", ["backup", "cluster/replica-1/data/archive"])
+def test_archive_is_read_unchanged_and_migrated_by_a_writer(tmp_path, expected, name):
+    path = tmp_path / name / "archive.sqlite"
+    assert_archive_is_whole(path, expected, read_only=True)
+    assert read_format_version(path) == 1
+    assert_archive_is_whole(path, expected, read_only=False)
+    assert read_format_version(path) == archive_schema.ARCHIVE_FORMAT_VERSION
+
+
+def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
+    path = tmp_path / "backup" / "archive.sqlite"
+    with monkeypatch.context() as patch:
+        patch.setattr(archive_schema, "_MIGRATION", archive_schema._MIGRATION + "SELECT failure();")
+        with pytest.raises(sqlite3.DatabaseError, match="failure"):
+            Archive(path)
+    assert read_format_version(path) == 1
+    assert_archive_is_whole(path, expected, read_only=False)
+
+
+def test_backup_is_restored(tmp_path, expected):
+    report = run_command(tmp_path / "restored", "backup", "restore", tmp_path / "backup")
+    assert report["backup_version"] == len(expected["policy_digests"]) - 1
+    assert_archive_is_whole(tmp_path / "restored/replica-2/data/archive/archive.sqlite", expected, True)
+
+
+@pytest.mark.cluster
+@pytest.mark.usefixtures("fixture_addresses")
+def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expected):
+    directory = tmp_path / "cluster"
+    with LocalCluster(directory):
+        admin = AdminClient(directory)
+        assert msgspec.to_builtins(admin.list_outcomes("device-0", 100)) == expected["outcomes"]
+        assert msgspec.to_builtins(list(admin.iterate_devices({}))) == expected["devices"]
+        assert msgspec.to_builtins(admin.list_admin_entries(100)) == expected["audit"]
+        version = admin.resume_training().version
+        device = WireDevice(admin, "device-0", bytes([1]) * 32)
+        assert device.wait_for_outcome(device.create_submission(version)).code == OutcomeCode.CONFLICT
+        *_, submission = (device.create_submission(version) for _ in expected["outcomes"])
+        outcome = device.wait_for_outcome(submission)
+        assert (outcome.code, outcome.value) == (OutcomeCode.APPLIED, version + 1)
+        assert run_command(directory, "backup", "create", tmp_path / "backup")["version"] == version + 1
+        assert run_command(directory, "versions", "verify")["is_valid"]
+    assert list(directory.glob("*/data/damaged-archive-*")) == []
+    assert_archive_is_whole(tmp_path / "backup" / "archive.sqlite", expected, read_only=True)
