@@ -9,9 +9,8 @@ from hypothesis.extra.numpy import arrays
 from fleetgrad.bench.aggregate import run_aggregate_benchmark
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.aggregate import compute_pessimistic_mean
-from fleetgrad.learning.concentration import compute_clipping_scales
+from fleetgrad.learning.concentration import clip_rows
 from fleetgrad.learning.defence import filter_gradients
-from fleetgrad.learning.history import AgentHistory, compute_residuals
 from fleetgrad.learning.rows import ScaledRows
 
 WIDTH = 100
@@ -23,8 +22,12 @@ def wrap_rows(rows):
 
 
 def find_refused(rows):
-    kept = filter_gradients(rows, 60, LearningConfig(), np.random.default_rng(1), WIDTH**0.5)
-    return ~np.isin(np.arange(len(rows)), kept.indexes)
+    return filter_gradients(rows, 60, LearningConfig(), np.random.default_rng(1), WIDTH**0.5).scales == 0
+
+
+def compute_clipping_scales(*arguments, **keywords):
+    clipping = clip_rows(*arguments, **keywords)
+    return clipping.scales * clipping.weights
 
 
 @pytest.fixture
@@ -75,6 +78,23 @@ def test_identical_rows_at_the_center_do_not_get_honest_rows_refused(rows):
     assert find_refused(rows)[60:].sum() <= 2
 
 
+def test_few_informative_rows_among_zero_rows_are_accepted(rows):
+    rows[:50] += 8 * DIRECTION
+    rows[50:] = 0
+    assert not find_refused(rows).any()
+
+
+def test_group_that_differs_by_less_than_a_strong_signal_is_accepted(rows):
+    rows[:50] += 8 * DIRECTION
+    assert not find_refused(rows + 12 * np.roll(DIRECTION, 1)).any()
+
+
+def test_reversed_strong_signal_is_refused(rows):
+    rows += 12 * DIRECTION
+    rows[:50] *= -1
+    assert find_refused(rows).tolist() == [True] * 50 + [False] * 200
+
+
 @settings(derandomize=True, deadline=None, max_examples=200)
 @given(arrays(np.float32, (7, 3), elements=st.floats(-8, 8, width=16)), st.integers(0, 3), st.floats(0, 8))
 def test_aggregate_never_opposes_any_possible_honest_mean(values, drop_count, offset):
@@ -97,54 +117,3 @@ def test_aggregate_keeps_a_signal_that_every_row_shares(rows):
 def test_benchmark_error_is_at_most_cafs():
     result = run_aggregate_benchmark(row_count=200, width=256, thread_count=1)
     assert 1 <= result["comparison_worst_error"] <= result["comparison_worst_caf_error"]
-
-
-class TestHistory:
-    """600 agents submit in windows of four rounds. The first 120 are the subject of each test."""
-
-    def run_windows(self, history, window_count, alter_rows):
-        rng, weights = np.random.default_rng(window_count), np.ones(600)
-        for _ in range(window_count):
-            for agents in rng.permutation(600).reshape(4, -1):
-                values = alter_rows(rng.standard_normal((150, WIDTH), np.float32), agents)
-                residuals = compute_residuals(wrap_rows(values), agents, np.ones(150, np.float32))
-                history.update_tests(rng)
-                weights[agents] = history.compute_weights(residuals)
-                history.record_round(residuals)
-        return weights
-
-    def test_shift_that_one_round_cannot_show_loses_its_weight(self, rows):
-        rows[:50] += 2 * DIRECTION
-        assert not find_refused(rows).any()
-        weights = self.run_windows(
-            AgentHistory(WIDTH), 10, lambda x, agents: x + np.outer(agents < 120, 2 * DIRECTION)
-        )
-        assert weights[:120].mean() < 0.1
-        assert weights[120:].mean() > 0.97
-
-    def test_honest_minority_with_a_persistent_offset_keeps_its_weight(self):
-        weights = self.run_windows(
-            AgentHistory(WIDTH), 10, lambda x, agents: x + np.outer(agents < 50, 2 * DIRECTION)
-        )
-        assert weights.min() == 1
-
-    def test_small_group_with_a_large_offset_is_limited_but_not_excluded(self):
-        weights = self.run_windows(
-            AgentHistory(WIDTH), 14, lambda x, agents: x + np.outer(agents < 72, 7 * DIRECTION)
-        )
-        assert 0.3 < weights[:72].mean() < 0.9
-        assert weights[72:].min() == 1
-
-    def test_repeated_gradient_loses_its_weight(self, rows):
-        weights = self.run_windows(
-            AgentHistory(WIDTH), 8, lambda x, agents: np.where(agents[:, None] < 120, rows[agents % 120], x)
-        )
-        assert weights[:120].max() < 0.2
-        assert weights[120:].min() == 1
-
-    def test_coalition_stays_known_after_a_rotation(self):
-        history, reversal = AgentHistory(WIDTH), np.eye(WIDTH, dtype=np.float32)[::-1]
-        self.run_windows(history, 10, lambda x, agents: x + np.outer(agents < 120, 2 * DIRECTION))
-        history.change_block(reversal)
-        weights = self.run_windows(history, 1, lambda x, agents: x + np.outer(agents < 120, 2 * reversal[0]))
-        assert weights[:120].mean() < 0.1

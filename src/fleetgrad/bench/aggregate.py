@@ -14,6 +14,7 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.learning.aggregate import compute_pessimistic_mean
 from fleetgrad.learning.defence import filter_gradients
+from fleetgrad.learning.rows import ScaledRows
 
 _COMPARISON_SHAPE = (1000, 4096)
 
@@ -69,8 +70,8 @@ def run_aggregate_benchmark(
 
 
 def _aggregate_round(fleet: SyntheticRound, rng: np.random.Generator) -> FloatArray:
-    rows = filter_gradients(fleet.rows, fleet.colluder_count, LearningConfig(), rng)
-    return compute_pessimistic_mean(rows, fleet.colluder_count)
+    scales = filter_gradients(fleet.rows, fleet.colluder_count, LearningConfig(), rng).scales
+    return compute_pessimistic_mean(ScaledRows.from_scales(fleet.rows, scales), fleet.colluder_count)
 
 
 def _compute_caf_error(fleet: SyntheticRound, rng: np.random.Generator) -> float:

@@ -57,5 +57,6 @@ class LearningConfig(Section, frozen=True):
     staleness: Literal["control_variate", "discard", "none"] = "control_variate"
     collusion_filter: bool = True
     history_filter: bool = True
+    reputation_filter: bool = True
     pessimistic_aggregate: bool = True
     metric_repair: bool = True

@@ -7,7 +7,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.rows import ScaledRows
 
 _MAX_ITERATIONS = 40
-_TOLERANCE = 0.1
+_TOLERANCE = 0.03
 
 
 def compute_pessimistic_mean(rows: ScaledRows, drop_count: int) -> FloatArray:

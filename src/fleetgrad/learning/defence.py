@@ -8,14 +8,39 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.aggregate import compute_pessimistic_mean
-from fleetgrad.learning.collusion import find_colluders, find_long_aligned_rows
-from fleetgrad.learning.concentration import compute_clipping_scales, compute_row_norms
-from fleetgrad.learning.history import AgentHistory, Residuals, compute_residuals
+from fleetgrad.learning.collusion import find_colluders
+from fleetgrad.learning.concentration import clip_rows, compute_row_norms
+from fleetgrad.learning.history import AgentHistory
 from fleetgrad.learning.interface import GradientBatch
+from fleetgrad.learning.reputation import AgentReputation, Assessment, compute_trust
+from fleetgrad.learning.residuals import NoiseModel, Residuals, compute_residuals
 from fleetgrad.learning.rows import ScaledRows
 
 _PLAIN_MEAN_SCALE = 2 / 3
 """The pessimistic aggregate is about this much shorter, so the same `step_size` is the best one for both."""
+_MIN_ACCEPTED_TRUST = 0.05
+_MIN_NOISE_TRUST = 0.3
+"""Less trusted rows stay out of the noise model, where they would hide their own direction."""
+_REFIT_INTERVAL_ROUNDS = 4
+
+
+class FilteredRound(NamedTuple):
+    """The result of the filters that need no earlier round. Each array has an element per gradient."""
+
+    scales: FloatArray
+    """The factor of each gradient in the aggregate. Zero refuses it."""
+    is_colluder: BoolArray
+    tested: ScaledRows
+    """Clipped but not weighted: a lower weight would move a group towards the center, and hide it."""
+
+
+class RoundRecord(NamedTuple):
+    """What the defence remembers of a round, once that round is committed."""
+
+    residuals: Residuals
+    trust: FloatArray
+    """In [0, 1] for each of `residuals`. Zero if the round's own filters refused the row."""
+    assessment: Assessment
 
 
 class Aggregate(NamedTuple):
@@ -23,7 +48,7 @@ class Aggregate(NamedTuple):
     """Whitened."""
     plain_mean: FloatArray
     accepted: BoolArray
-    residuals: Residuals | None
+    residuals: RoundRecord | None
     diagnostics: Mapping[str, float]
 
 
@@ -34,26 +59,24 @@ def filter_gradients(
     rng: np.random.Generator,
     expected_norm: float = 0.0,
     weights: FloatArray | None = None,
-) -> ScaledRows:
-    """Return the clipped rows of finite, whitened float32 `gradients` that pass both filters."""
-    norms = compute_row_norms(gradients)
-    scales = compute_clipping_scales(
-        norms, adversary_bound, expected_norm, config.false_rejection_probability
+) -> FilteredRound:
+    """Run the concentration and collusion filters on finite, whitened float32 `gradients` of any width."""
+    clipping = clip_rows(
+        compute_row_norms(gradients), adversary_bound, expected_norm, config.false_rejection_probability
     )
-    if not config.collusion_filter:
-        return ScaledRows.from_scales(gradients, scales)
-    is_aligned = find_long_aligned_rows(gradients, norms, adversary_bound) & (scales > 0)
-    rows = ScaledRows.from_scales(gradients, scales * ~is_aligned)
-    row_weights = np.ones(len(rows)) if weights is None else weights[rows.indexes]
-    remaining_bound = adversary_bound - int(is_aligned.sum())
-    return rows.reweight_rows(~find_colluders(rows, remaining_bound, row_weights, rng))
+    tested = ScaledRows.from_scales(gradients, clipping.scales * clipping.has_direction)
+    is_colluder = np.zeros(len(gradients), bool)
+    if config.collusion_filter:
+        row_weights = np.ones(len(tested)) if weights is None else weights[tested.indexes]
+        is_colluder[tested.indexes] = find_colluders(tested, adversary_bound, row_weights, rng)
+    return FilteredRound(clipping.scales * clipping.weights * ~is_colluder, is_colluder, tested)
 
 
 class NoDefence:
     """The weighted mean of every row, for `algorithm = "unfiltered"`."""
 
-    def record_round(self, residuals: Residuals) -> None:
-        """Add a committed round to the agents' history."""
+    def record_round(self, record: RoundRecord) -> None:
+        """Add a committed round to what is known about its agents."""
 
     def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
         """Do the work that needs no gradients. `transition` is that of `Reference`."""
@@ -76,15 +99,25 @@ class Defence(NoDefence):
 
     def __init__(self, config: LearningConfig, width: int) -> None:
         self._config = config
+        self._noise = NoiseModel(width)
         self._history = AgentHistory(width)
+        self._reputation = AgentReputation(width)
+        self._block_round_count = 0
 
-    def record_round(self, residuals: Residuals) -> None:
-        self._history.record_round(residuals)
+    def record_round(self, record: RoundRecord) -> None:
+        self._noise.add_rows(record.residuals.rows[record.trust > _MIN_NOISE_TRUST])
+        self._history.record_round(record.residuals)
+        self._reputation.record_round(record.assessment)
+        self._block_round_count += 1
 
     def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
         if transition is not None:
+            self._noise, self._block_round_count = NoiseModel(len(transition)), 0
             self._history.change_block(transition)
-        self._history.update_tests(rng)
+            self._reputation.change_block(transition)
+        if self._block_round_count % _REFIT_INTERVAL_ROUNDS == 0:
+            self._noise.update_metric()
+            self._history.update_tests(self._noise, rng)
 
     def aggregate_rows(
         self,
@@ -95,20 +128,38 @@ class Defence(NoDefence):
         rng: np.random.Generator,
     ) -> Aggregate:
         config = self._config
-        kept = filter_gradients(rows, batch.adversary_bound, config, rng, expected_norm, weights)
-        residuals = compute_residuals(kept, batch.agent_indexes, weights) if config.history_filter else None
-        history_weights = (
-            np.ones(len(kept)) if residuals is None else self._history.compute_weights(residuals)
-        )
-        kept_weights = weights[kept.indexes]
-        weighted = kept.reweight_rows(kept_weights * history_weights / kept_weights[kept_weights > 0].mean())
+        filtered = filter_gradients(rows, batch.adversary_bound, config, rng, expected_norm, weights)
+        trust, record = np.ones(len(rows)), None
+        if len(filtered.tested) > 0:
+            record = self._assess_agents(batch, filtered, weights)
+            trust[filtered.tested.indexes] = record.trust
+        accepted = (filtered.scales > 0) & (trust > _MIN_ACCEPTED_TRUST)
+        weights = weights * trust * accepted
+        weighted = ScaledRows.from_scales(rows, filtered.scales * weights / weights[weights > 0].mean())
         if config.pessimistic_aggregate:
             mean = compute_pessimistic_mean(weighted, batch.adversary_bound)
         else:
             mean = _PLAIN_MEAN_SCALE * weighted.mean
         diagnostics = {
             "coalition_fraction": self._history.coalition_fraction,
-            "mean_history_weight": float(history_weights.mean()),
+            "suspect_influence": record.assessment.influence if record else 0.0,
+            "mean_history_weight": float(trust.mean()),
         }
-        accepted = np.isin(np.arange(len(rows)), kept.indexes)
-        return Aggregate(mean, weighted.mean, accepted, residuals, diagnostics)
+        return Aggregate(mean, weighted.mean, accepted, record, diagnostics)
+
+    def _assess_agents(
+        self, batch: GradientBatch, filtered: FilteredRound, weights: FloatArray
+    ) -> RoundRecord:
+        indexes, has_passed = filtered.tested.indexes, filtered.scales > 0
+        prior_trust = compute_trust(self._reputation.get_evidence(batch.agent_indexes))
+        residuals = compute_residuals(filtered.tested, batch.agent_indexes, weights, prior_trust * has_passed)
+        trust: FloatArray = np.ones(len(indexes))
+        if self._config.history_filter:
+            trust = self._history.compute_weights(residuals)
+        suspicions = np.maximum(filtered.is_colluder[indexes], 1 - trust)
+        assessment = self._reputation.assess_round(residuals, suspicions, self._noise)
+        if self._config.reputation_filter:
+            trust = np.minimum(trust, compute_trust(assessment.evidence))
+        # A paused round is not recorded, so a distrusted majority would pause commits for good.
+        trust = np.minimum(trust / np.median(trust), 1)
+        return RoundRecord(residuals, trust * has_passed[indexes], assessment)

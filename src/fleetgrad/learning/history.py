@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.learning.metric import Metric, update_covariance
-from fleetgrad.learning.pursuit import TAIL_START, find_group_tests
+from fleetgrad.learning.pursuit import SIGNAL_TOLERANCE, TAIL_START, TEST_COUNT, find_group_tests
+from fleetgrad.learning.residuals import NoiseModel, Residuals
 from fleetgrad.learning.rows import ScaledRows
 
 DECAY = 0.9
@@ -26,19 +26,9 @@ MAX_NORM_RATIO = 1.6
 """The weight also falls if an agent's sum is this much longer than independent residuals would make it."""
 
 _MAX_COMPONENTS = 16
-_DAMPING = 0.3
-_REFIT_INTERVAL_ROUNDS = 4
 _MAX_TABLE_VALUES = 2**28
 _MAX_SAMPLE_SIZE = 3000
 _ROWS_PER_COMPONENT = 40
-
-
-class Residuals(NamedTuple):
-    """One round's accepted gradients: whitened, clipped, centered, and weighted by staleness."""
-
-    agent_indexes: IntArray
-    rows: FloatArray
-    weights: FloatArray
 
 
 class _Sums(NamedTuple):
@@ -49,22 +39,16 @@ class _Sums(NamedTuple):
     """Of each sum, over that of one residual."""
     energies: FloatArray
     """The squared norm of each sum if its residuals were orthogonal."""
+    signals: FloatArray
+    """The same sum over the norms of the rounds' signals."""
+    overlaps: FloatArray
+    """Per test, what a sum scores only because the test was fitted on it."""
 
     def compute_repetition_weights(self) -> FloatArray:
         """Return low weights for agents that repeat a gradient, which could also serve as decoy groups."""
         squared_ratios = np.vecdot(self.rows, self.rows) / (self.energies + 1e-6)
         weights: FloatArray = np.maximum(squared_ratios / MAX_NORM_RATIO**2, 1) ** -2
         return weights
-
-
-def compute_residuals(rows: ScaledRows, agent_indexes: IntArray, weights: FloatArray) -> Residuals:
-    """`agent_indexes` and `weights`, which are at most one, have an element for each row of `rows.source`."""
-    weights = weights[rows.indexes]
-    residuals = rows.source[rows.indexes]
-    residuals *= rows.scales[:, None]
-    residuals -= weights @ residuals / weights.sum()
-    residuals *= weights[:, None]
-    return Residuals(agent_indexes[rows.indexes], residuals, weights)
 
 
 def compute_score_limits(scores: FloatArray) -> FloatArray:
@@ -80,14 +64,13 @@ class AgentHistory:
     """Each agent's decaying sum of residuals, in a table of bounded size. Agent i uses slot i % capacity."""
 
     def __init__(self, width: int) -> None:
-        self._capacity = min(_MAX_TABLE_VALUES // width, 2**20)
-        self._table = _Sums(
-            np.zeros((self._capacity, width), np.float16), *np.zeros((2, self._capacity), np.float32)
-        )
-        self._owners = np.full(self._capacity, -1)
+        self._capacity = capacity = min(_MAX_TABLE_VALUES // width, 2**20)
+        variances, energies, signals = np.zeros((3, capacity), np.float32)
+        overlaps = np.zeros((capacity, TEST_COUNT), np.float32)
+        self._table = _Sums(np.zeros((capacity, width), np.float16), variances, energies, signals, overlaps)
+        self._owners = np.full(capacity, -1)
         self._recent_slots: IntArray = np.zeros(0, np.int64)
-        self._covariance: FloatArray = np.eye(width, dtype=np.float32)
-        self._round_count = 0
+        self._fitted_slots = self._recent_slots
         self._directions: FloatArray = np.zeros((0, width), np.float32)
         self._centers: FloatArray = np.zeros(0)
         self._limits: FloatArray = np.zeros((0, 1))
@@ -98,8 +81,8 @@ class AgentHistory:
     def compute_weights(self, residuals: Residuals) -> FloatArray:
         """Return a weight in (0, 1] per row, from the agent's history including that row. Stores nothing."""
         sums = self._add_residuals(residuals)
-        scores = self._directions @ sums.rows.T / np.sqrt(sums.variances) - self._centers[:, None]
-        group_weights = (np.maximum(scores / self._limits, 1) ** -self._exponents).min(axis=0, initial=1)
+        ratios = np.maximum(self._compute_scores(sums) / self._limits, 1)
+        group_weights = (ratios**-self._exponents).min(axis=0, initial=1)
         weights: FloatArray = np.minimum(group_weights, sums.compute_repetition_weights())
         return weights
 
@@ -110,45 +93,55 @@ class AgentHistory:
         self._owners[slots] = residuals.agent_indexes
         earlier_slots = self._recent_slots[~np.isin(self._recent_slots, slots)]
         self._recent_slots = np.concatenate([slots, earlier_slots])[: max(_MAX_SAMPLE_SIZE, len(slots))]
-        self._covariance = update_covariance(self._covariance, residuals.rows)
-        self._round_count += 1
 
     def change_block(self, transition: FloatArray) -> None:
         """Replace each sum by its best linear prediction in the next block, sum @ transition."""
         slots, rows = np.flatnonzero(self._owners >= 0), self._table.rows
         for chunk in np.array_split(slots, 1 + len(slots) // _MAX_SAMPLE_SIZE):
             rows[chunk] = rows[chunk].astype(np.float32) @ transition
-        self._covariance = np.eye(len(transition), dtype=np.float32)
-        self._round_count = 0
 
-    def update_tests(self, rng: np.random.Generator) -> None:
-        """Every few rounds, search the most recently seen agents for coalitions."""
+    def update_tests(self, noise: NoiseModel, rng: np.random.Generator) -> None:
+        """Search the most recently seen agents for coalitions."""
         slots = rng.permutation(self._recent_slots)[:_MAX_SAMPLE_SIZE]
-        component_count = min(_MAX_COMPONENTS, len(slots) // _ROWS_PER_COMPONENT, len(self._covariance))
-        if self._round_count % _REFIT_INTERVAL_ROUNDS or component_count == 0:
+        width = self._directions.shape[1]
+        component_count = min(_MAX_COMPONENTS, len(slots) // _ROWS_PER_COMPONENT, width)
+        if component_count == 0:
             return
         sums = _Sums(*(column[slots].astype(np.float32) for column in self._table))
-        # After whitening by the covariance of single residuals, only persistent deviations stand out.
-        metric = Metric(self._covariance, _DAMPING)
         scales = sums.compute_repetition_weights() / np.sqrt(sums.variances)
-        rows = ScaledRows.from_scales(metric.whiten_gradients(sums.rows), scales)
+        rows = ScaledRows.from_scales(noise.metric.whiten_gradients(sums.rows), scales)
         tests = find_group_tests(rows, component_count, rng, power_iterations=5, refinements=3)
-        directions = metric.unwhiten_step(tests.directions)
+        directions = noise.metric.unwhiten_step(tests.directions)
         # A group's own states can be rare in the majority, whose spread then understates the noise.
-        noise = np.maximum(np.vecdot(directions @ self._covariance, directions), 1) ** 0.5
-        self._directions, self._centers = directions / noise[:, None], tests.centers / noise
-        scores = tests.scores / noise[:, None]
+        deviations = np.maximum(noise.compute_variances(directions), 1) ** 0.5
+        self._directions, self._centers = directions / deviations[:, None], tests.centers / deviations
+        sums.overlaps[:, : len(directions)] = tests.overlaps.T / deviations / scales[:, None]
+        self._table.overlaps[self._fitted_slots] = 0
+        self._table.overlaps[slots], self._fitted_slots = sums.overlaps, slots
+        scores = self._compute_scores(sums) * sums.compute_repetition_weights()
         fractions = (scores > COALITION_DISTANCE).mean(axis=1)
         is_coalition = fractions >= COALITION_FRACTION
         self._limits = np.where(is_coalition, COALITION_LIMIT, compute_score_limits(scores))[:, None]
         self._exponents = np.where(is_coalition, 4, 1)[:, None]
         self.coalition_fraction = float(fractions.max())
 
+    def _compute_scores(self, sums: _Sums) -> FloatArray:
+        """Return the scores of each test, in standard deviations of the majority's."""
+        directions, deviations = self._directions, np.sqrt(sums.variances)
+        products = directions @ sums.rows.T - sums.overlaps.T[: len(directions)]
+        tolerances = SIGNAL_TOLERANCE * np.outer(np.linalg.norm(directions, axis=1), sums.signals)
+        scores: FloatArray = (products - self._centers[:, None] * deviations) / np.maximum(
+            deviations, tolerances
+        )
+        return scores
+
     def _add_residuals(self, residuals: Residuals) -> _Sums:
-        slots = residuals.agent_indexes % self._capacity
+        slots, table = residuals.agent_indexes % self._capacity, self._table
         decays = np.float32(DECAY) * (self._owners[slots] == residuals.agent_indexes)
         return _Sums(
-            decays[:, None] * self._table.rows[slots] + residuals.rows,
-            np.maximum(decays**2 * self._table.variances[slots] + residuals.weights**2, 1),
-            decays**2 * self._table.energies[slots] + np.vecdot(residuals.rows, residuals.rows),
+            decays[:, None] * table.rows[slots] + residuals.rows,
+            np.maximum(decays**2 * table.variances[slots] + residuals.weights**2, 1),
+            decays**2 * table.energies[slots] + np.vecdot(residuals.rows, residuals.rows),
+            decays * table.signals[slots] + residuals.weights * residuals.signal_norm,
+            decays[:, None] * table.overlaps[slots],
         )

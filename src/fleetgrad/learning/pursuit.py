@@ -9,11 +9,13 @@ from fleetgrad.learning.rows import ScaledRows
 
 TAIL_START = 1.5
 """In standard deviations of the majority."""
+SIGNAL_TOLERANCE = 0.3
+"""Honest gradients differ in proportion to their mean, so this fraction of its norm counts as noise."""
 
 _GROUP_FRACTIONS = (0.1, 0.2)
 _PURSUIT_ITERATIONS = 8
 _MAX_PURSUIT_ROWS = 4096
-_TEST_COUNT = 6
+TEST_COUNT = 6
 _MAX_CORRELATION = 0.8
 
 
@@ -21,13 +23,15 @@ class GroupTests(NamedTuple):
     """Linear tests, scaled so that the majority's scores have a mean of zero and a variance of one."""
 
     directions: FloatArray
-    """With shape (tests, width). A row's scores are directions @ row - centers."""
+    """With shape (tests, width). A new row's scores are directions @ row - centers."""
     centers: FloatArray
     scores: FloatArray
-    """Of the rows that the tests were fitted on, with shape (tests, rows)."""
+    """Of the rows that the tests were fitted on, with shape (tests, rows), less `overlaps`."""
+    overlaps: FloatArray
+    """What each fitted row would score only because the directions contain that row."""
 
 
-def _compute_tail_influences(scores: FloatArray) -> FloatArray:
+def compute_tail_influences(scores: FloatArray) -> FloatArray:
     """Return how far the part of the scores above TAIL_START moves their mean. It is 0.03 for a Gaussian."""
     influences: FloatArray = np.maximum(scores - TAIL_START, 0).mean(axis=-1)
     return influences
@@ -45,11 +49,19 @@ def find_group_tests(
 
     The search runs in the span of the top principal directions. Each refinement adds the mean rows of the
     groups found so far to that span. A power iteration or a refinement takes two passes over `rows`.
+
+    Every direction is a combination of the rows, and a row is projected on it without its own term. With
+    fewer rows than columns, that term would separate any set of rows from the rest.
     """
+
+    def project_combinations(weights: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
+        directions, overlaps = rows.combine_rows(weights), weights * rows.squared_deviations
+        return directions, overlaps, rows.project_rows(directions) - overlaps
+
     coordinates: FloatArray = rng.standard_normal((component_count, len(rows)), np.float32)
     for _ in range(power_iterations):
-        directions = rows.combine_rows(np.linalg.qr(_center(coordinates).T)[0].T)
-        coordinates = rows.project_rows(directions)
+        directions, overlaps, coordinates = project_combinations(np.linalg.qr(_center(coordinates).T)[0].T)
+    principal = directions, overlaps, coordinates
     sample = rng.permutation(len(rows))[:_MAX_PURSUIT_ROWS]
     combinations, centers = _pursue_groups(coordinates[:, sample], None)
     for _ in range(refinements):
@@ -57,12 +69,11 @@ def find_group_tests(
         memberships = _center(
             1.0 * (scores >= np.quantile(scores, 1 - max(_GROUP_FRACTIONS), axis=1, keepdims=True))
         )
-        group_directions = rows.combine_rows(memberships / np.linalg.norm(memberships[0]).clip(1))
-        directions = np.vstack([directions[:component_count], group_directions])
-        coordinates = np.vstack([coordinates[:component_count], rows.project_rows(group_directions)])
+        groups = project_combinations(memberships / np.linalg.norm(memberships[0]).clip(1))
+        directions, overlaps, coordinates = map(np.vstack, zip(principal, groups, strict=True))
         combinations, centers = _pursue_groups(coordinates[:, sample], scores[:, sample])
     scores = combinations @ coordinates - centers[:, None]
-    return GroupTests(combinations.astype(np.float32) @ directions, centers, scores)
+    return GroupTests(combinations.astype(np.float32) @ directions, centers, scores, combinations @ overlaps)
 
 
 def _center(values: FloatArray) -> FloatArray:
@@ -95,10 +106,10 @@ def _pursue_groups(
     units = np.vstack(tests)
     scores = units @ whitened
     centers, scales = estimate_majority(scores)
-    order = np.argsort(-_compute_tail_influences((scores - centers[:, None]) / scales[:, None]))
+    order = np.argsort(-compute_tail_influences((scores - centers[:, None]) / scales[:, None]))
     selected: list[int] = []
     for index in order:
-        if len(selected) < _TEST_COUNT and not (units[selected] @ units[index] > _MAX_CORRELATION).any():
+        if len(selected) < TEST_COUNT and not (units[selected] @ units[index] > _MAX_CORRELATION).any():
             selected.append(index)
     combinations = units[selected] @ whitening / scales[selected, None]
     return combinations, combinations @ coordinates.mean(axis=1) + (centers / scales)[selected]

@@ -1,11 +1,14 @@
 """A matrix of gradients whose rows are clipped or dropped without copying it."""
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+
+_SAMPLING_MARGIN = 1.5
 
 
 @dataclass(frozen=True)
@@ -46,3 +49,17 @@ class ScaledRows:
         source_weights = np.zeros((*weights.shape[:-1], len(self.source)), np.float32)
         source_weights[..., self.indexes] = weights * self.scales
         return source_weights @ self.source
+
+    @cached_property
+    def squared_deviations(self) -> FloatArray:
+        """The squared distance of each row from the mean."""
+        with np.errstate(over="ignore"):
+            squared_norms = np.vecdot(self.source, self.source)[self.indexes] * self.scales**2
+        deviations: FloatArray = squared_norms - 2 * self.project_rows(self.mean) + self.mean @ self.mean
+        return deviations
+
+    @property
+    def signal_norm(self) -> float:
+        """The part of the mean's norm that sampling error cannot explain."""
+        squared_error = float(self.squared_deviations.sum()) / len(self) ** 2
+        return math.sqrt(max(float(self.mean @ self.mean) - _SAMPLING_MARGIN * squared_error, 0))
