@@ -11,7 +11,7 @@ import math
 import tempfile
 import time
 from concurrent.futures import Executor, ThreadPoolExecutor
-from itertools import chain
+from itertools import chain, count, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -39,13 +39,13 @@ from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.shard import Provisioning
 from fleetgrad.simulation.statistics import FleetStatistics
 from fleetgrad.simulation.virtual_worker import JobBatch, RoutedJob, VirtualWorker, WorkerState
-from fleetgrad.simulation.workers import WorkerPool
+from fleetgrad.simulation.workers import CONTEXT, WorkerPool
 from fleetgrad.storage.archive import Archive
 
 _EPISODES_PER_BATCH = 128
 """Larger batches share more of the environment's overhead, and smaller ones balance more workers."""
-_BATCH_COUNT_MULTIPLE = 30
-"""Most worker counts divide it, so that a round does not wait for one or two left-over batches."""
+_BATCHES_PER_WAVE = 30
+"""One for each worker of a large machine. The batches of a last, incomplete wave have half the size."""
 _CORES_PER_RESERVED_CORE = 16
 """The learning step is on the critical path of a large machine, so it should not wait for a core."""
 _ONLINE_AGENTS_PER_SHARD = 50
@@ -61,14 +61,15 @@ def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisionin
 
 
 def _split_jobs(jobs: list[RoutedJob], episodes_per_job: int) -> list[list[RoutedJob]]:
-    """Split `jobs` into batches of nearly equal size, without regard to the number of workers."""
-    batch_count = min(math.ceil(len(jobs) * episodes_per_job / _EPISODES_PER_BATCH), len(jobs))
-    if batch_count > _BATCH_COUNT_MULTIPLE:
-        batch_count -= batch_count % _BATCH_COUNT_MULTIPLE
-    return [
-        jobs[index * len(jobs) // batch_count : (index + 1) * len(jobs) // batch_count]
-        for index in range(batch_count)
+    """Split `jobs` into batches, without regard to the number of workers."""
+    batch_size = math.ceil(_EPISODES_PER_BATCH / episodes_per_job)
+    wave_size = _BATCHES_PER_WAVE * batch_size
+    tail_start = max(len(jobs) // wave_size, 1) * wave_size
+    starts = [
+        *range(0, min(tail_start, len(jobs)), batch_size),
+        *range(tail_start, len(jobs), math.ceil(batch_size / 2)),
     ]
+    return [jobs[start:stop] for start, stop in pairwise([*starts, len(jobs)])]
 
 
 class _Fleet:
@@ -80,13 +81,14 @@ class _Fleet:
         self._pool, self._executor = pool, executor
         self._archive, self._trainer, self._learner = archive, trainer, learner
         self._new_jobs: list[RoutedJob] = []
-        self._batch_count = 0
+        self._batch_numbers = count()
 
     def run_round(self, open_time: float, close_time: float, lookahead_time: float) -> list[Candidate]:
         """Let the honest agents submit, show their rows to the attacks, and let the adversaries submit."""
         archive, trainer = self._archive, self._trainer
         context = create_step_context(archive)
-        honest_phase = self._executor.submit(self._run_honest_members, open_time, close_time, lookahead_time)
+        self._pool.start_call("open_round", open_time, close_time, lookahead_time)
+        honest_phase = self._executor.submit(self._run_honest_members, close_time)
         self._learner.prepare_step(context)
         candidates, adversary_jobs = honest_phase.result()
         if not adversary_jobs:
@@ -100,15 +102,19 @@ class _Fleet:
         trainer.craft_gradients(jobs, context, honest, lambda: self._learner, close_time, rng)
         return self._submit_jobs(adversary_jobs)
 
-    def _run_honest_members(
-        self, open_time: float, close_time: float, lookahead_time: float
-    ) -> tuple[list[Candidate], list[RoutedJob]]:
+    def _run_honest_members(self, close_time: float) -> tuple[list[Candidate], list[RoutedJob]]:
         """Return the gateways' candidates, and the adversaries' computed jobs."""
-        self._pool.start_call("open_round", open_time, close_time, lookahead_time)
         self._new_jobs += chain(*self._pool.wait_for_results())
         adversary_jobs: list[RoutedJob] = []
         while True:
-            self._pool.start_calls("compute_batches", [(share,) for share in self._deal_batches(close_time)])
+            jobs, self._new_jobs = self._new_jobs, []
+            due_batches = self._create_batches(
+                [routed for routed in jobs if routed.request_time <= close_time]
+            )
+            early_batches = self._create_batches(
+                [routed for routed in jobs if routed.request_time > close_time]
+            )
+            self._pool.start_call("compute_batches", due_batches, early_batches)
             honest_jobs: list[RoutedJob] = []
             for routed in chain(*self._pool.wait_for_results()):
                 is_adversary = self._trainer.is_adversary(routed.job.member_index)
@@ -117,19 +123,11 @@ class _Fleet:
             if not self._new_jobs:
                 return candidates, adversary_jobs
 
-    def _deal_batches(self, close_time: float) -> list[list[JobBatch]]:
-        """Deal the new jobs to the workers in turn: this round's first, and equal versions together."""
-        scenario = self._trainer.scenario
-        new_jobs, self._new_jobs = self._new_jobs, []
-        new_jobs.sort(key=lambda routed: (routed.job.base_version, routed.job.member_index))
-        shares: list[list[JobBatch]] = [[] for _ in range(self._pool.worker_count)]
-        for is_due in (True, False):
-            jobs = [routed for routed in new_jobs if (routed.request_time <= close_time) == is_due]
-            for batch_jobs in _split_jobs(jobs, scenario.learning.episodes_per_gradient):
-                batch = JobBatch((scenario.seed, self._batch_count, 2), batch_jobs)
-                shares[self._batch_count % len(shares)].append(batch)
-                self._batch_count += 1
-        return shares
+    def _create_batches(self, jobs: list[RoutedJob]) -> list[JobBatch]:
+        """Keep equal versions together, whichever worker's members the jobs belong to."""
+        jobs.sort(key=lambda routed: (routed.job.base_version, routed.job.member_index))
+        episodes_per_job = self._trainer.scenario.learning.episodes_per_gradient
+        return [JobBatch(next(self._batch_numbers), part) for part in _split_jobs(jobs, episodes_per_job)]
 
     def _submit_jobs(self, jobs: list[RoutedJob]) -> list[Candidate]:
         shares: list[list[RoutedJob]] = [[] for _ in range(self._pool.worker_count)]
@@ -167,9 +165,9 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
         recorder = RunRecorder(scenario, trainer.task, basis.spec)
         parameters = basis.initial_parameters
         recorder.record_policy(0.0, 0, parameters)
+        shared_arguments = (scenario, provisioning, server_private_key, path, CONTEXT.Value("q", 0))
         argument_lists = [
-            (scenario, provisioning, server_private_key, path, index, member_ranges[index::worker_count])
-            for index in range(worker_count)
+            (*shared_arguments, index, member_ranges[index::worker_count]) for index in range(worker_count)
         ]
         # The pool closes first, which ends any call that the thread waits for.
         with ThreadPoolExecutor(1) as executor, WorkerPool(VirtualWorker, argument_lists) as pool:

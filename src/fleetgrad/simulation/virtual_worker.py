@@ -3,6 +3,7 @@
 import itertools
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,7 +31,8 @@ class RoutedJob(NamedTuple):
 
 
 class JobBatch(NamedTuple):
-    seed: tuple[int, ...]
+    number: int
+    """Increases with each batch of the run, and seeds its episodes."""
     jobs: list[RoutedJob]
 
 
@@ -46,6 +48,7 @@ class VirtualWorker:
         provisioning: Provisioning,
         server_private_key: bytes,
         archive_path: Path,
+        next_batch_number: "Synchronized[int]",
         worker_index: int,
         member_ranges: list[range],
     ) -> None:
@@ -61,11 +64,14 @@ class VirtualWorker:
         self._pending_jobs: dict[int, tuple[Shard, PendingJob]] = {}
         self._job_numbers = itertools.count()
         self._executor = ThreadPoolExecutor(1)
-        self._running_batches: dict[Future[None], JobBatch] = {}
+        self._next_batch_number = next_batch_number
+        self._due_results: list[Future[list[RoutedJob]]] = []
+        self._early_results: list[Future[list[RoutedJob]]] = []
 
     def open_round(self, open_time: float, close_time: float, lookahead_time: float) -> list[RoutedJob]:
         """Run every member until it needs a gradient: to `close_time`, and if it can, to `lookahead_time`."""
         self._archive.refresh()
+        self._due_results, self._early_results = self._early_results, []
         self._gateway.round_close_time = close_time
         self._gateway.advance(open_time)
         for shard in self._shards:
@@ -73,18 +79,14 @@ class VirtualWorker:
             shard.run_ahead(lookahead_time)
         return self._take_jobs()
 
-    def compute_batches(self, batches: list[JobBatch]) -> list[RoutedJob]:
-        """Queue `batches`, and return the open round's computed jobs. The rest go on in the background."""
-        for batch in batches:
-            # The members' agents verified the same policies by digest.
-            policies = [self._archive.get_coefficients(routed.job.base_version) for routed in batch.jobs]
-            self._running_batches[self._executor.submit(self._compute_batch, batch, policies)] = batch
-        computed_jobs = []
-        for future, batch in list(self._running_batches.items()):
-            if batch.jobs[0].request_time <= self._gateway.round_close_time:
-                future.result()
-                computed_jobs += self._running_batches.pop(future).jobs
-        return computed_jobs
+    def compute_batches(self, due_batches: list[JobBatch], early_batches: list[JobBatch]) -> list[RoutedJob]:
+        """Compete with the other workers for the batches, and return this one's share of the round's jobs.
+
+        `early_batches` belong to the next round. They go on in the background.
+        """
+        results, self._due_results = [*self._due_results, self._start_batches(due_batches)], []
+        self._early_results.append(self._start_batches(early_batches))
+        return [routed for result in results for routed in result.result()]
 
     def submit_jobs(self, jobs: list[RoutedJob]) -> WorkerState:
         """Run on with computed jobs. Adversaries submit at the last instant of the round."""
@@ -124,6 +126,26 @@ class VirtualWorker:
                 )
         return jobs
 
-    def _compute_batch(self, batch: JobBatch, policies: list[Coefficients]) -> None:
-        jobs = [routed.job for routed in batch.jobs]
-        self._trainer.compute_gradients(jobs, policies, np.random.default_rng(batch.seed))
+    def _start_batches(self, batches: list[JobBatch]) -> Future[list[RoutedJob]]:
+        # The members' agents verified the same policies by digest. The archive belongs to this thread.
+        versions = {routed.job.base_version for batch in batches for routed in batch.jobs}
+        policies = {version: self._archive.get_coefficients(version) for version in versions}
+        return self._executor.submit(self._compute_unclaimed_batches, batches, policies)
+
+    def _compute_unclaimed_batches(
+        self, batches: list[JobBatch], policies: dict[int, Coefficients]
+    ) -> list[RoutedJob]:
+        computed_jobs = []
+        for batch in filter(self._claim_batch, batches):
+            jobs = [routed.job for routed in batch.jobs]
+            rng = np.random.default_rng([self._trainer.scenario.seed, batch.number, 2])
+            self._trainer.compute_gradients(jobs, [policies[job.base_version] for job in jobs], rng)
+            computed_jobs += batch.jobs
+        return computed_jobs
+
+    def _claim_batch(self, batch: JobBatch) -> bool:
+        """Every worker tries every batch in order, so exactly one finds its number in the shared counter."""
+        with self._next_batch_number:
+            is_unclaimed = self._next_batch_number.value == batch.number
+            self._next_batch_number.value += is_unclaimed
+        return is_unclaimed

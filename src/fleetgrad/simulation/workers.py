@@ -3,6 +3,7 @@
 import contextlib
 import multiprocessing
 import os
+import pickle
 import signal
 import traceback
 from collections.abc import Callable, Sequence
@@ -15,20 +16,23 @@ from threadpoolctl import threadpool_limits
 
 from fleetgrad.errors import FleetgradError
 
+CONTEXT = multiprocessing.get_context("spawn")
+"""Creates the workers, and any shared value among their arguments."""
+
 
 def count_usable_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def _serve_calls(connection: Connection) -> None:
+def _serve_calls(connection: Connection, factory: Callable[..., object], arguments: tuple[Any, ...]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent ends its workers
     try:
-        factory, arguments = connection.recv()
         target = factory(*arguments)
         threadpool_limits(1)
+        connection.send((None, os.getpid()))
         while True:
             method_name, arguments = connection.recv()
-            connection.send((None, getattr(target, method_name)(*arguments) if method_name else os.getpid()))
+            connection.send((None, getattr(target, method_name)(*arguments)))
     except (EOFError, ConnectionError):
         return  # the parent is gone
     except FleetgradError as error:
@@ -55,18 +59,18 @@ class WorkerPool:
         # By default glibc returns each batch's activations to the kernel, and faults them in again.
         os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(2**25))
         os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(2**28))
-        context = multiprocessing.get_context("spawn")
         self.worker_count = len(argument_lists)
         self._connections, self._processes = [], []
-        for _ in argument_lists:
-            connection, worker_connection = context.Pipe()
-            process = context.Process(target=_serve_calls, args=(worker_connection,), daemon=True)
+        for arguments in argument_lists:
+            connection, worker_connection = CONTEXT.Pipe()
+            process = CONTEXT.Process(
+                target=_serve_calls, args=(worker_connection, factory, arguments), daemon=True
+            )
             process.start()
             worker_connection.close()
             self._connections.append(connection)
             self._processes.append(process)
-        for connection, arguments in zip(self._connections, argument_lists, strict=True):
-            connection.send((factory, arguments))
+        self._process_ids: list[int] = []
 
     def __enter__(self) -> Self:
         return self
@@ -82,23 +86,31 @@ class WorkerPool:
 
     def wait_until_started(self) -> list[int]:
         """Wait until every worker has built its object, and return the process IDs."""
-        self.start_call("")
-        return self.wait_for_results()
+        self._process_ids = self._process_ids or self._receive_results()
+        return self._process_ids
 
     def start_call(self, method_name: str, *arguments: Any) -> None:
-        self.start_calls(method_name, [arguments] * len(self._connections))
+        self._send_messages([pickle.dumps((method_name, arguments))] * self.worker_count)
 
     def start_calls(self, method_name: str, argument_lists: Sequence[tuple[Any, ...]]) -> None:
-        for connection, arguments in zip(self._connections, argument_lists, strict=True):
-            # A worker that failed has closed its pipe. `wait_for_results` reports why.
-            with contextlib.suppress(BrokenPipeError):
-                connection.send((method_name, arguments))
+        self._send_messages([pickle.dumps((method_name, arguments)) for arguments in argument_lists])
 
     def raise_if_failed(self) -> None:
         """Raise the error of a worker that has ended, without waiting for the calls in progress."""
+        self.wait_until_started()
         for connection, process in zip(self._connections, self._processes, strict=True):
             if not process.is_alive():
                 _receive_result(connection, process)
 
     def wait_for_results(self) -> list[Any]:
+        self.wait_until_started()
+        return self._receive_results()
+
+    def _send_messages(self, messages: Sequence[bytes]) -> None:
+        for connection, message in zip(self._connections, messages, strict=True):
+            # A worker that failed has closed its pipe. `wait_for_results` reports why.
+            with contextlib.suppress(BrokenPipeError):
+                connection.send_bytes(message)
+
+    def _receive_results(self) -> list[Any]:
         return list(map(_receive_result, self._connections, self._processes))
