@@ -47,6 +47,20 @@ class TrackingTask:
         return TrackingEpisodes(observations, 0.5)
 
 
+class SparseEpisodes(TrackingEpisodes):
+    def step(self, actions):
+        finished = super().step(actions)[1]
+        return self._gain * (actions[:, 0] > 0.7), finished
+
+
+@dataclass
+class SparseTask(TrackingTask):
+    """An action above 0.7, as in 4% of version 0's episodes, earns `simulator_gain`. Others earn zero."""
+
+    def start_episodes(self, population, member_indexes, episode_seeds):
+        return SparseEpisodes(np.zeros((HORIZON, len(member_indexes), 3), np.float32), self.simulator_gain)
+
+
 class Fleet:
     """Forty agents that all submit in every round."""
 

@@ -1,3 +1,4 @@
+import struct
 from dataclasses import replace
 
 import numpy as np
@@ -9,8 +10,11 @@ from fleetgrad.learning.corrective import shrink_difference, take_corrective_ste
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.metric import Metric
+from fleetgrad.learning.paired_rollouts import PairedRollouts
+from fleetgrad.learning.schedule import Schedule, decode_optimizer_state
 from fleetgrad.learning.staleness import compute_relevance_weights, interpolate_by_lag
-from tests.learning.harness import Fleet, TrackingTask
+from fleetgrad.policy.network import select_actions
+from tests.learning.harness import Fleet, SparseTask, TrackingTask
 
 
 def reverse_mean(gradients):
@@ -32,19 +36,70 @@ def test_defence_keeps_the_gain_that_the_unfiltered_learner_loses():
     assert unfiltered.evaluate_gain() < 0
 
 
-def test_control_variate_stabilizes_long_delays():
-    gains = {}
+def test_default_step_size_is_stable_at_a_long_lag_and_a_high_curvature():
+    fleet = Fleet()
+    gains = []
+    for _ in range(6):
+        result = fleet.train_policy(10, lag=12)
+        gains.append(fleet.evaluate_gain())
+    assert min(gains) > 0.7
+    assert gains[-1] > 0.95
+    assert 0.4 < result.diagnostics["curvature"] < 1.4
+
+
+def test_control_variate_limits_the_overshoot_before_feedback_arrives():
+    errors = {}
     for staleness in ("control_variate", "none"):
-        fleet = Fleet(staleness=staleness, step_size=0.3, min_step_fraction=1)
-        fleet.train_policy(60, lag=12)
-        gains[staleness] = fleet.evaluate_gain()
-    assert gains["control_variate"] > 0.9 > gains["none"]
+        fleet = Fleet(staleness=staleness)
+        fleet.train_policy(12, lag=12)
+        errors[staleness] = 1 - fleet.evaluate_gain()
+    assert errors["control_variate"] < errors["none"] / 2
 
 
-def test_oscillation_lowers_the_step_size():
-    steady, oscillating = (Fleet(step_size=size).train_policy(20) for size in (0.3, 6))
-    assert steady.diagnostics["step_size"] == pytest.approx(0.3 / (1 + 19 / 35))
-    assert oscillating.diagnostics["step_size"] < 6 / (1 + 19 / 35) / 2
+def test_agreement_raises_the_step_size_and_reversal_lowers_it():
+    config, schedule = LearningConfig(), Schedule(step_index=10, multiplier=2)
+    neutral, agreeing, reversing = (
+        schedule.advance_step(config, cosine, 0).get_step_size(config, 0) for cosine in (None, 0.8, -0.8)
+    )
+    assert neutral == pytest.approx(12 / (1 + 1 / 35))
+    assert agreeing > 2 * neutral > 5 * reversing
+
+
+def test_optimizer_state_of_format_2_keeps_its_schedule():
+    state = struct.pack("<BIf8s", 2, 700, 14.0, b"12345678")
+    assert decode_optimizer_state(state) == (Schedule(700, 14.0, 1.0, 0.0), b"12345678")
+
+
+def test_step_past_the_optimum_is_shortened(monkeypatch):
+    limits = dict.fromkeys(("max_increment_divergence", "max_step_divergence", "max_drift_divergence"), 3)
+    checked, unchecked = (Fleet(corrective_steps=0, **limits) for _ in range(2))
+    checked.train_policy(1)
+    monkeypatch.setattr(PairedRollouts, "measure_concavity", lambda *_: 0.0)
+    unchecked.train_policy(1)
+    assert checked.evaluate_gain() > 0.6 > 0.5 > unchecked.evaluate_gain()
+
+
+def test_strong_signal_does_not_trigger_the_metric_repair():
+    fleet = Fleet()
+    batch = fleet.collect_batch()
+    batch.gradients[:] += 10 * batch.gradients.mean(axis=0)
+    batch.gradients[:8] *= -1
+    result = fleet.learner.compute_step(fleet.context, batch)
+    assert result.diagnostics["metric_repaired"] == 0
+    fleet.commit_step(result)
+    assert fleet.evaluate_gain() > 0.3
+
+
+@pytest.mark.parametrize(("sparse_reward", "is_moved"), [(1, True), (-1, False)])
+def test_zero_gradients_follow_only_the_simulators_rare_successes(sparse_reward, is_moved):
+    fleet = Fleet(SparseTask(sparse_reward))
+    batch = fleet.collect_batch()
+    fleet.commit_step(
+        fleet.learner.compute_step(fleet.context, replace(batch, gradients=0 * batch.gradients))
+    )
+    parameters = fleet.basis.reconstruct(fleet.versions[1])
+    action = select_actions(fleet.basis.spec, parameters, np.zeros((1, 3), np.float32)).item()
+    assert action > 0.05 if is_moved else abs(action) < 1e-6
 
 
 def test_corrective_steps_gain_in_the_first_round():
@@ -101,11 +156,11 @@ def test_new_learner_continues_with_the_decayed_step_size():
     fleet = Fleet(step_decay_versions=1, min_step_fraction=0.01)
     fleet.train_policy(20)
     batch = fleet.collect_batch()
-    divergences = []
+    step_sizes = []
     for context in (fleet.context, replace(fleet.context, optimizer_state=b"")):
         fleet.restart_learner()
-        divergences.append(fleet.learner.compute_step(context, batch).diagnostics["divergence"])
-    assert divergences[0] < divergences[1] / 10
+        step_sizes.append(fleet.learner.compute_step(context, batch).diagnostics["step_size"])
+    assert step_sizes[0] < step_sizes[1] / 10
 
 
 def test_versions_before_a_restore_are_not_read():
@@ -160,7 +215,7 @@ def test_corrective_steps_stop_when_the_difference_is_noise():
     _, step_count = take_corrective_steps(
         np.ones(50, np.float32),
         Metric(np.eye(50, dtype=np.float32), 0.1),
-        lambda _: rng.standard_normal((2, 50)),
+        lambda values: (3 if values.any() else 1) * rng.standard_normal((2, 50)),
         rate=0.1,
         max_increment_divergence=1,
         max_step_count=5,

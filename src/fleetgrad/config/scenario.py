@@ -1,5 +1,6 @@
 """A scenario: the training job and the simulated fleet that runs it."""
 
+import math
 import tomllib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -16,6 +17,7 @@ from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.errors import InputError
 
 Count = Annotated[int, Meta(ge=1)]
+_MIN_ROUND_SIZE = 48
 
 
 class JobConfig(Section, frozen=True):
@@ -87,6 +89,17 @@ def _apply_override(table: dict[str, Any], override: str) -> None:
         table[key] = text  # a string without quotes
 
 
+def _choose_coordinator_defaults(scenario: Scenario) -> dict[str, int]:
+    """Scale the coordinator's settings down for a small fleet, so that it too commits in every round."""
+    defaults, online_count = CoordinatorConfig(), scenario.fleet.online_count
+    window_rounds = min(max(online_count // _MIN_ROUND_SIZE, 1), defaults.min_window_rounds)
+    return {
+        "min_active_agents": online_count,
+        "min_window_rounds": window_rounds,
+        "min_accepted_count": min(defaults.min_accepted_count, math.ceil(online_count / window_rounds / 3)),
+    }
+
+
 def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
     """Read a scenario and apply overrides such as `fleet.online_count=500`. No path means all defaults."""
     table = {} if path is None else read_toml(path)
@@ -99,12 +112,8 @@ def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
     policy = scenario.policy
     if policy.initial_weights:
         policy = replace(policy, initial_weights=str(directory / Path(policy.initial_weights).expanduser()))
-    online_count = scenario.fleet.online_count
-    fleet_defaults = {
-        "min_active_agents": online_count,
-        "min_accepted_count": min(CoordinatorConfig().min_accepted_count, (online_count + 1) // 2),
-    }
-    unset = {key: value for key, value in fleet_defaults.items() if key not in table.get("coordinator", {})}
+    defaults = _choose_coordinator_defaults(scenario)
+    unset = {key: value for key, value in defaults.items() if key not in table.get("coordinator", {})}
     return replace(
         scenario,
         environment=scenario.environment.resolve_paths(directory),

@@ -28,6 +28,8 @@ class Genesis(_Record, frozen=True, tag="genesis"):
     job_json: bytes
     spec: PolicySpec
     config: CoordinatorConfig
+    first_window_rounds: int = 0
+    """If 0, the first window has the usual length."""
 
 
 class Step(_Record, frozen=True):

@@ -6,7 +6,7 @@ from fleetgrad.config.fedpg_br import check_cluster_algorithm
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Genesis
-from fleetgrad.coordinator.state import create_entry
+from fleetgrad.coordinator.state import choose_window_rounds, create_entry
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis, create_learner
@@ -29,7 +29,11 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
             f"policy.gradient_bits={spec.gradient_bits}"
         )
     create_learner(job.learning, basis, task, seed=0)  # a job that it rejects must not become permanent
-    return create_entry(None, Genesis(msgspec.json.encode(job), spec, job.coordinator), unix_time)
+    config = job.coordinator
+    genesis = Genesis(
+        msgspec.json.encode(job), spec, config, choose_window_rounds(config, 0, is_startup=True)
+    )
+    return create_entry(None, genesis, unix_time)
 
 
 def read_job(committed: CommittedState) -> JobConfig:

@@ -31,6 +31,8 @@ class Selection:
     """The oldest usable submission of each agent that has a slot."""
     stale: list[Candidate]
     adversary_bound: int
+    participation: float
+    """The rows, as a fraction of the slots that the population is expected to have."""
 
 
 def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
@@ -72,13 +74,14 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
     slot_probability = state.slot_span.slot_probability
     # The arrivals count too, so that the bound follows a surge before the next window does.
     population = max(state.config.min_active_agents, state.active_count, round(len(rows) / slot_probability))
+    participation = len(rows) / (population * slot_probability)
     row_list = list(rows.values())
     if len(row_list) > MAX_ROWS_PER_ROUND:
         slot_probability *= MAX_ROWS_PER_ROUND / len(row_list)
         generator = np.random.default_rng(list(state.head_hash))
         row_list = [row_list[i] for i in generator.choice(len(row_list), MAX_ROWS_PER_ROUND, replace=False)]
     adversary_bound = compute_adversary_bound(state.config, population, slot_probability)
-    return Selection(row_list, stale[:MAX_STALE_PER_ROUND], adversary_bound)
+    return Selection(row_list, stale[:MAX_STALE_PER_ROUND], adversary_bound, participation)
 
 
 def create_step_context(committed: CommittedState) -> StepContext:
@@ -136,8 +139,9 @@ def close_round(committed: CommittedState, learner: Learner, candidates: Iterabl
     state = committed.state
     selection = select_candidates(committed, candidates)
     decisions = [(candidate, OutcomeCode.STALE) for candidate in selection.stale]
-    # Slots that nobody used stay closed: open ones would raise the adversary bound and add no row.
-    step, consumes_slots, diagnostics = None, not selection.rows, {}
+    # Slots that were this sparsely used stay closed: open ones would add more to 2f + 1 than to the rows.
+    consumes_slots = selection.participation <= 2 * state.config.max_adversary_fraction
+    step, diagnostics = None, {}
     pause_reason = _find_pause_reason_before_filter(state, selection)
     if not pause_reason:
         result = learner.compute_step(
@@ -155,7 +159,9 @@ def close_round(committed: CommittedState, learner: Learner, candidates: Iterabl
     active_count, next_window_rounds = state.active_count, 0
     if state.round_index == state.window.last_round:
         active_count = _count_active_agents(committed, selection)
-        next_window_rounds = choose_window_rounds(state.config, active_count, state.window.round_count)
+        next_window_rounds = choose_window_rounds(
+            state.config, active_count, state.window.round_count, is_startup=state.window.index == 0
+        )
     return Round(
         round_index=state.round_index,
         step=step,

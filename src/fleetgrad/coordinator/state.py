@@ -64,9 +64,15 @@ class State(msgspec.Struct, frozen=True):
         return get_active_block(self.version, self.config.rotation_versions, self.spec.block_count)
 
 
-def choose_window_rounds(config: CoordinatorConfig, active_count: int, current_rounds: int = 0) -> int:
-    """Size a window to the population. Small changes are ignored, since they invalidate predicted slots."""
-    ideal_rounds = max(active_count, config.min_active_agents) / config.target_round_size
+def choose_window_rounds(
+    config: CoordinatorConfig, active_count: int, current_rounds: int = 0, *, is_startup: bool = False
+) -> int:
+    """Size a window to the population. Small changes are ignored, since they invalidate predicted slots.
+
+    During startup only half of the population is expected: agents on slow links have not arrived yet.
+    """
+    population = max(active_count, config.min_active_agents)
+    ideal_rounds = population / config.target_round_size / (2 if is_startup else 1)
     rounds = (
         current_rounds if abs(ideal_rounds - current_rounds) <= 0.2 * current_rounds else int(ideal_rounds)
     )
@@ -133,7 +139,7 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             head_hash=entry_hash,
             spec=body.spec,
             config=body.config,
-            windows=(Window(0, 0, choose_window_rounds(body.config, 0)),),
+            windows=(Window(0, 0, body.first_window_rounds or choose_window_rounds(body.config, 0)),),
             policy_digest=Coefficients(body.spec.block_size).digest,
             round_unix_time=entry.unix_time,
             next_close_seconds=body.config.round_seconds,

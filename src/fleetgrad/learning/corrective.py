@@ -7,6 +7,8 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.metric import Metric
 
+_MAX_NOISE_RATIO = 2.0
+
 
 def shrink_difference(estimates: FloatArray, shift: FloatArray) -> FloatArray:
     """Combine two independent estimates of the change of the gradient over a step along `shift`.
@@ -34,7 +36,7 @@ def take_corrective_steps(
 
     Each later step follows aggregate + simulator gradient(here) - simulator gradient(reference). The
     simulator enters only as that difference: a zero aggregate gives a zero step, whatever its own optimum.
-    The steps end when the difference is noisier than one gradient, as when episodes diverge chaotically.
+    The steps end when the difference is twice as noisy as one gradient, as when episodes diverge chaotically.
     """
     max_norm = (2 * max_increment_divergence) ** 0.5
 
@@ -48,7 +50,7 @@ def take_corrective_steps(
     reference_gradients = metric.whiten_gradients(compute_gradients(np.zeros_like(values)))
     for step_count in range(max_step_count):
         estimates = metric.whiten_gradients(compute_gradients(values)) - reference_gradients
-        if not _compute_noise(estimates) < _compute_noise(reference_gradients):
+        if not _compute_noise(estimates) < _MAX_NOISE_RATIO * _compute_noise(reference_gradients):
             return values, step_count
         shift = metric.whiten_gradients(metric.fisher @ values)
         values += compute_increment(aggregate + shrink_difference(estimates, shift))

@@ -1,7 +1,7 @@
 """The default learning step. docs/algorithm.md derives each stage."""
 
 import hashlib
-import struct
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,30 +10,31 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.concentration import compute_clipping_scales, compute_row_norms
+from fleetgrad.learning.concentration import compute_row_norms
 from fleetgrad.learning.corrective import take_corrective_steps
-from fleetgrad.learning.defence import Defence, NoDefence
-from fleetgrad.learning.history import Residuals
+from fleetgrad.learning.curvature import shorten_overshooting_step
+from fleetgrad.learning.defence import Defence, NoDefence, RoundRecord
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
-from fleetgrad.learning.metric import update_covariance
 from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.schedule import Schedule
+from fleetgrad.learning.repair import MAX_NORM_RATIO, compute_norm_ratio, update_fleet_covariance
+from fleetgrad.learning.schedule import (
+    Schedule,
+    compute_agreement,
+    decode_optimizer_state,
+    encode_optimizer_state,
+)
+from fleetgrad.learning.sparse_rewards import find_exploration_step
 from fleetgrad.learning.staleness import SHORT_LAG, choose_knots, correct_staleness
-from fleetgrad.learning.trust_region import find_step_scale
+from fleetgrad.learning.trust_region import TrustRegion
 from fleetgrad.policy.basis import BlockBasis
 
 MAX_BLOCK_SIZE = 8192
 """The metric is a dense matrix over the active block."""
-_MAX_NORM_RATIO = 2.0
-"""Above this ratio of median to predicted norm, the simulator does not cover the fleet's states."""
 _MIN_SIGNAL_RATIO = 1.25
 """Corrective steps need a mean gradient of this norm, relative to its sampling error."""
-_MAX_COEFFICIENT_CHANGE = 0.5
-"""The root mean square of one step. It bounds the download even where the policy's outputs barely change."""
+_SIMULATOR_ERROR = 0.1
+"""They also need its true part to exceed this fraction of a row's norm: the error of the simulator's term."""
 
-_STATE_FORMAT = struct.Struct("<BIf8s")
-"""Format version, the `Schedule`, and the key of the step's `_Memory`."""
-_STATE_VERSION = 2
 _PREPARED_LAG = 32
 _MAX_UNCOMMITTED_STEPS = 2
 _NON_FINITE_REASON = "simulator fault: the learner's own simulator returned a non-finite observation"
@@ -46,7 +47,7 @@ class _Memory:
     rounding_error: FloatArray | float = 0.0
     """In lattice units."""
     fleet_covariance: FloatArray | None = None
-    residuals: Residuals | None = None
+    residuals: RoundRecord | None = None
 
 
 class NaturalGradientLearner:
@@ -83,87 +84,77 @@ class NaturalGradientLearner:
         median_lag = int(np.median(lags))
         gradients, weights = self._treat_staleness(reference, batch.gradients, lags)
 
-        metric = reference.metric
+        metric, covariance = reference.metric, self._memory.fleet_covariance
         rows = metric.whiten_gradients(gradients)
-        norms = compute_row_norms(rows)
-        norm_ratio = float(np.median(norms)) / metric.expected_norm
-        clipped = None
-        if config.metric_repair and norm_ratio > _MAX_NORM_RATIO:
-            scales = compute_clipping_scales(
-                norms, batch.adversary_bound, 0, config.false_rejection_probability
-            )
-            clipped = batch.gradients * scales[:, None]
-            metric = reference.create_metric(
-                metric.fisher + update_covariance(self._memory.fleet_covariance, clipped)
-            )
-            rows = metric.whiten_gradients(gradients)
-            norms = compute_row_norms(rows)
-
+        simulator_norms = norms = compute_row_norms(rows)
+        norm_ratio = compute_norm_ratio(metric, batch.gradients, rows)
         rng = np.random.default_rng([self._seed, context.parent_version, 1])
+        if config.metric_repair and norm_ratio > MAX_NORM_RATIO:
+            if covariance is None:
+                accepted = self._defence.aggregate_rows(
+                    batch, rows, weights, metric.expected_norm, rng
+                ).accepted
+                covariance = update_fleet_covariance(None, batch.gradients, norms, accepted)
+            if covariance is not None:
+                metric = reference.create_metric(metric.fisher + covariance)
+                rows = metric.whiten_gradients(gradients)
+                norms = compute_row_norms(rows)
+        is_repaired = metric is not reference.metric
+
         aggregate = self._defence.aggregate_rows(batch, rows, weights, metric.expected_norm, rng)
-        row_norm = max(float(np.median(norms)), metric.expected_norm / _MAX_NORM_RATIO)
+        row_norm = max(float(np.median(norms)), metric.expected_norm / MAX_NORM_RATIO)
         sampling_error = row_norm * float(np.linalg.norm(weights) / weights.sum())
-        signal_ratio = float(np.linalg.norm(aggregate.plain_mean)) / sampling_error
-        is_correctable = signal_ratio > _MIN_SIGNAL_RATIO and clipped is None and median_lag <= SHORT_LAG
+        mean_norm = float(np.linalg.norm(aggregate.plain_mean))
+        min_norm = max(
+            _MIN_SIGNAL_RATIO * sampling_error, math.hypot(sampling_error, _SIMULATOR_ERROR * row_norm)
+        )
+        is_correctable = mean_norm > min_norm and not is_repaired and median_lag <= SHORT_LAG
+        step_size = self._schedule.get_step_size(config, median_lag)
         values, step_count = take_corrective_steps(
             aggregate.mean,
             metric,
             reference.rollouts.compute_gradients,
-            rate=self._schedule.get_step_size(config) / reference.gradient_scale,
+            rate=step_size / reference.gradient_scale,
             max_increment_divergence=config.max_increment_divergence,
             max_step_count=config.corrective_steps if is_correctable else 0,
         )
-        target, divergence = self._limit_step(reference, values, median_lag)
-        delta = np.rint(target).astype(np.int32)
+        region = TrustRegion(config, self._basis, reference, median_lag, self._memory.rounding_error)
+        if (exploration := find_exploration_step(reference, batch.gradients)) is not None:
+            step, curvature = region.limit_step(exploration), None
+        else:
+            step = region.limit_step(values)
+            step, curvature = shorten_overshooting_step(reference, region, metric, aggregate.mean, step)
 
-        covariance = self._memory.fleet_covariance
-        if clipped is not None:
-            covariance = update_covariance(covariance, clipped[aggregate.accepted])
-        schedule = self._schedule.advance_step(config, reference, metric, aggregate.mean, median_lag)
-        memory = _Memory(target - delta, covariance, aggregate.residuals)
-        state = self._store_memory(schedule, memory, delta.tobytes() + norms.tobytes())
+        if is_repaired:
+            covariance = update_fleet_covariance(
+                covariance, batch.gradients, simulator_norms, aggregate.accepted
+            )
+        cosine = compute_agreement(reference, metric, aggregate.mean, median_lag)
+        schedule = self._schedule.advance_step(config, cosine, median_lag).record_curvature(
+            curvature, median_lag
+        )
+        memory = _Memory(step.rounding_error, covariance, aggregate.residuals)
+        state = self._store_memory(schedule, memory, step.delta.tobytes() + norms.tobytes())
         diagnostics = {
             "norm_ratio": norm_ratio,
-            "metric_repaired": float(clipped is not None),
+            "metric_repaired": float(is_repaired),
             **aggregate.diagnostics,
-            "signal_ratio": signal_ratio,
+            "signal_ratio": mean_norm / sampling_error,
             "corrective_steps": float(step_count),
-            "step_size": self._schedule.get_step_size(config),
-            "divergence": divergence,
+            "step_size": step_size,
+            "curvature": schedule.curvature,
+            "divergence": step.divergence,
         }
-        return StepResult(aggregate.accepted, delta, state, diagnostics=diagnostics)
+        return StepResult(aggregate.accepted, step.delta, state, diagnostics=diagnostics)
 
     def _treat_staleness(
         self, reference: Reference, gradients: FloatArray, lags: IntArray
     ) -> tuple[FloatArray, FloatArray]:
         """Return the gradients at the reference policy, and a weight in [0, 1] for each."""
         if self._config.staleness == "control_variate":
-            return correct_staleness(reference, gradients, lags)
+            return correct_staleness(reference, gradients, lags, self._schedule.curvature)
         max_lag = np.median(lags) if self._config.staleness == "discard" else np.inf
         return gradients, (lags <= max_lag).astype(np.float32)
-
-    def _limit_step(
-        self, reference: Reference, values: FloatArray, median_lag: int
-    ) -> tuple[FloatArray, float]:
-        """Return the step in lattice units, with the rounding error of earlier steps, and its divergence.
-
-        The trust region tests the nearest lattice point, which is the policy that agents receive.
-        """
-        basis, lattice_step = self._basis, self._basis.spec.lattice_step
-
-        def get_target(scale: float) -> FloatArray:
-            return values * (scale / lattice_step) + self._memory.rounding_error
-
-        def create_parameters(scale: float) -> FloatArray:
-            rounded = np.rint(get_target(scale)) * lattice_step
-            return reference.parameters + basis.expand(rounded, reference.context.block_index)
-
-        base_outputs = reference.get_base_outputs(median_lag)
-        max_scale = _MAX_COEFFICIENT_CHANGE / max(float(np.sqrt(np.mean(values**2))), _MAX_COEFFICIENT_CHANGE)
-        scale, divergence = find_step_scale(
-            reference.states, create_parameters, base_outputs, max_scale, self._config
-        )
-        return get_target(scale), divergence
 
     def _get_reference(self, context: StepContext) -> Reference | None:
         """Return the parent's reference, or None if the simulator is not finite there."""
@@ -195,12 +186,10 @@ class NaturalGradientLearner:
             **dict(list(self._uncommitted.items())[1 - _MAX_UNCOMMITTED_STEPS :]),
             key: memory,
         }
-        return _STATE_FORMAT.pack(_STATE_VERSION, *schedule, key)
+        return encode_optimizer_state(schedule, key)
 
     def _load_memory(self, state: bytes) -> tuple[Schedule, _Memory]:
-        """Return the schedule and the parent's memory. Another algorithm's state is ignored."""
+        """Return the schedule and the parent's memory."""
         uncommitted, self._uncommitted = self._uncommitted, {}
-        if len(state) != _STATE_FORMAT.size or state[0] != _STATE_VERSION:
-            return Schedule(), _Memory()
-        _, step_index, divisor, key = _STATE_FORMAT.unpack(state)
-        return Schedule(step_index, divisor), uncommitted.get(key, _Memory())
+        schedule, key = decode_optimizer_state(state)
+        return schedule, uncommitted.get(key, _Memory())

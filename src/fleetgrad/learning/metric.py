@@ -1,7 +1,9 @@
 """The Fisher metric of the active block, in which distance means change in behaviour."""
 
+import math
+
 import numpy as np
-from scipy.linalg import cholesky
+from scipy.linalg import cholesky, solve_triangular
 from scipy.linalg.blas import strmm
 from scipy.linalg.lapack import strtri
 
@@ -29,6 +31,13 @@ class Metric:
         inverse_trace = float(np.vecdot(self._inverse_factor.T, self._inverse_factor.T).sum(dtype=np.float64))
         self.expected_norm: float = max(len(fisher) - damping * mean_eigenvalue * inverse_trace, 1e-6) ** 0.5
         """The root mean square norm of whitened, encoded gradients whose second moment is F."""
+        self.effective_rank: float = max(len(fisher) - (damping + noise) * mean_eigenvalue * inverse_trace, 1)
+        """About the count of eigenvalues of F above the ridge."""
+        self._noise_gain = noise * inverse_trace / len(fisher)
+
+    def predict_spread(self, gradient_norm: float) -> float:
+        """Return an encoded gradient's whitened distance from its mean. Encoding noise grows with norm."""
+        return math.sqrt(self.effective_rank + self._noise_gain * gradient_norm**2)
 
     def whiten_gradients(self, gradients: FloatArray) -> FloatArray:
         """Whiten a vector, or each row of a matrix."""
@@ -36,6 +45,12 @@ class Metric:
             return self._inverse_factor @ gradients.astype(np.float32)
         rows: FloatArray = strmm(1.0, self._inverse_factor, gradients.T, lower=True).T
         return rows
+
+    def whiten_step(self, values: FloatArray) -> FloatArray:
+        step: FloatArray = solve_triangular(
+            self._inverse_factor, values.astype(np.float32), trans="T", lower=True, check_finite=False
+        )
+        return step
 
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
         """Return the real coefficients of a whitened step, or of each row of a matrix of steps."""

@@ -12,8 +12,10 @@ from fleetgrad.learning.states import ReferenceStates
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_relative_noise
 
-_INITIAL_DAMPING = 1.0
-_DAMPING_DECAY_STEPS = 5
+_INITIAL_DAMPING = 4.0
+_DAMPING_DECAY_STEPS = 3
+_MAX_NOISE_RATIO = 2.0
+"""Bounds the whitened variance of the encoding noise, relative to that of the gradient."""
 _STATE_COUNT = 1024
 _MAX_STATE_BATCHES = 4
 _MIN_FISHER_WEIGHT = 0.15
@@ -39,6 +41,7 @@ class Reference:
     ) -> None:
         self._basis = basis
         self.context: StepContext = context
+        self.step_index: int = step_index
         self.parameters: FloatArray = self._reconstruct_version(context.parent_version)
         # Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue.
         self._damping = config.damping + _INITIAL_DAMPING / (1 + step_index / _DAMPING_DECAY_STEPS)
@@ -81,7 +84,11 @@ class Reference:
         self._base_outputs: dict[int, FloatArray] = {0: self.states.outputs}
 
     def create_metric(self, fisher: FloatArray) -> Metric:
-        return Metric(fisher, self._damping, get_relative_noise(self._basis.spec))
+        """Damp a `fisher` of low rank more, or a step would be mostly encoding noise in its null space."""
+        noise = get_relative_noise(self._basis.spec)
+        metric = Metric(fisher, self._damping, noise)
+        min_damping = noise * len(fisher) / (_MAX_NOISE_RATIO * metric.effective_rank)
+        return metric if min_damping <= self._damping else Metric(fisher, min_damping, noise)
 
     def get_base_outputs(self, lag: int) -> FloatArray:
         """Return the outputs on `states` of the version `lag` before the parent."""

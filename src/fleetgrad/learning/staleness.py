@@ -9,24 +9,24 @@ from fleetgrad.learning.reference import Reference
 
 SHORT_LAG = 4
 """A short delay cannot destabilize training, so the control variate has half its strength at this lag."""
-_CURVATURE = 0.1
-"""The assumed fall of the mean normalized advantage per unit of distance in the Fisher metric."""
+_MIN_CURVATURE = 0.05
+"""Any delay is stable if the assumed curvature is at least half of the true one."""
 _TRUSTED_DIVERGENCE = 0.03
 
 
 def correct_staleness(
-    reference: Reference, gradients: FloatArray, lags: IntArray
+    reference: Reference, gradients: FloatArray, lags: IntArray, curvature: float
 ) -> tuple[FloatArray, FloatArray]:
     """Return `gradients` plus a control variate for the change since each one's base, and a weight per row.
 
-    The control variate takes the objective's Hessian to be a negative multiple of the Fisher matrix.
+    The control variate takes the objective's Hessian to be the Fisher matrix times minus `curvature`.
     """
     states = reference.states
 
     def compute_distance(lag: int) -> float:
         return float(np.sqrt(states.compute_divergence(reference.get_base_outputs(lag), states.outputs)))
 
-    strengths = _CURVATURE * reference.gradient_scale * lags / (lags + SHORT_LAG)
+    strengths = max(curvature, _MIN_CURVATURE) * reference.gradient_scale * lags / (lags + SHORT_LAG)
     corrected = interpolate_by_lag(reference.compute_displacement, lags)
     corrected *= -strengths.astype(np.float32)[:, None]
     corrected += gradients
