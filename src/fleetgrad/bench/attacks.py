@@ -1,13 +1,16 @@
 """The attack matrix: retained gain under every attack, against paired honest runs. See docs/results.md."""
 
+import hashlib
 import multiprocessing
 import sys
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+import fleetgrad
 from fleetgrad.bench.attack_study.matrix import DEFAULT_VARIANT, HONEST, VARIANTS, Run, list_runs
 from fleetgrad.bench.attack_study.results import format_table, summarize_runs
 from fleetgrad.config.scenario import Scenario, load_scenario
@@ -16,8 +19,8 @@ from fleetgrad.simulation.report import Report
 from fleetgrad.simulation.runner import simulate_scenario
 from fleetgrad.simulation.workers import count_usable_cores
 
-_FORMAT_VERSION = 1
-_REPORT_SEEDS = (9001, 9002, 9003)
+_FORMAT_VERSION = 2
+_REPORT_SEEDS = (7101, 7102, 7103)
 """Never used for tuning."""
 
 
@@ -26,12 +29,23 @@ class _RunFile(msgspec.Struct):
     scenario_repr: str
     """Not a `Scenario`, because JSON cannot hold its infinite values."""
     report: Report
+    source_digest: str = ""
+    """Format 1 has none."""
+
+
+@cache
+def _compute_source_digest() -> str:
+    """Identify the code, so that the runs of two releases are never mixed in one table."""
+    paths = sorted(Path(fleetgrad.__file__).parent.rglob("*.py"))
+    return hashlib.blake2b(b"".join(path.read_bytes() for path in paths), digest_size=8).hexdigest()
 
 
 def _simulate_run(scenario: Scenario, worker_count: int, path: Path) -> None:
+    source_digest = _compute_source_digest()
     report = simulate_scenario(scenario, worker_count).report
     temporary_path = path.with_suffix(".partial")
-    temporary_path.write_bytes(msgspec.json.encode(_RunFile(_FORMAT_VERSION, repr(scenario), report)))
+    run_file = _RunFile(_FORMAT_VERSION, repr(scenario), report, source_digest)
+    temporary_path.write_bytes(msgspec.json.encode(run_file))
     temporary_path.replace(path)
 
 
@@ -40,8 +54,8 @@ def _read_report(path: Path, scenario: Scenario) -> Report:
         run_file = msgspec.json.decode(path.read_bytes(), type=_RunFile)
     except msgspec.DecodeError as error:
         raise InputError(f"{path} is not a run of this benchmark: {error}") from error
-    if (run_file.format_version, run_file.scenario_repr) != (_FORMAT_VERSION, repr(scenario)):
-        raise InputError(f"{path} has another scenario or format_version; choose another output_directory")
+    if (run_file.source_digest, run_file.scenario_repr) != (_compute_source_digest(), repr(scenario)):
+        raise InputError(f"{path} is from another scenario or other code; choose another output_directory")
     return run_file.report
 
 
@@ -67,7 +81,7 @@ def run_attacks_benchmark(
     """Simulate the missing runs of one shard, then write the table and plots of all finished runs.
 
     Each run is one file in `output_directory`. To merge shards, copy their files together and run again.
-    The default is every variant and attack, on seeds 9001 to 9003.
+    The default is every variant and attack, on seeds 7101 to 7103.
     """
     from fleetgrad.bench.attack_study.plots import (
         write_plots,

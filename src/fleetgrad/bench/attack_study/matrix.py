@@ -47,15 +47,18 @@ _UNFILTERED = "learning.algorithm=unfiltered"
 _SLOW_LINKS = "fleet.link_options.min_delay_seconds=300"
 _NARROW_SIMULATOR = "environment.simulator.diversity=0"
 _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
+_FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
 _FILTER_ABLATIONS = {
     "no_history_filter": ("learning.history_filter=false",),
-    "no_group_filters": ("learning.history_filter=false", "learning.collusion_filter=false"),
+    "no_reputation_filter": ("learning.reputation_filter=false",),
+    "no_group_filters": tuple(
+        f"learning.{name}_filter=false" for name in ("collusion", "history", "reputation")
+    ),
     "no_pessimistic_aggregate": ("learning.pessimistic_aggregate=false",),
 }
 _HONEST_ABLATIONS = {
     "slow_links_uncorrected": (_SLOW_LINKS, "learning.staleness=none"),
     "slow_links_discarded": (_SLOW_LINKS, "learning.staleness=discard"),
-    "narrow_simulator": (_NARROW_SIMULATOR,),
     "narrow_simulator_unrepaired": (_NARROW_SIMULATOR, "learning.metric_repair=false"),
     **{f"budget_{budget}": (f"fleet.byte_budget={budget}",) for budget in BYTE_BUDGETS},
 }
@@ -74,12 +77,14 @@ VARIANTS = {
     DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
     "unfiltered": Variant((_UNFILTERED,), (WORST_ATTACK,), 1),
     "slow_links": Variant((_SLOW_LINKS,), (WORST_ATTACK,), 1),
+    "narrow_simulator": Variant((_NARROW_SIMULATOR,), ("sign_flip", WORST_ATTACK), 1, 1),
     "lag_20": Variant(("coordinator.max_version_lag=20",), (WORST_ATTACK,), 1, 1),
     "adversaries_30": Variant(("fleet.adversary_fraction=0.3",), ("ipm", WORST_ATTACK), 1, 0),
     "adversaries_40": Variant(("fleet.adversary_fraction=0.4",), ("ipm", WORST_ATTACK), 1, 0),
-    "fixed_block": Variant(("coordinator.rotation_versions=65535",)),
-    **{name: Variant(changes, ("drift", WORST_ATTACK), 1, 1) for name, changes in _FILTER_ABLATIONS.items()},
+    "fixed_block": Variant(("coordinator.rotation_versions=65535",), honest_seed_count=1),
+    **{name: Variant(changes, ("decoys", WORST_ATTACK), 1, 0) for name, changes in _FILTER_ABLATIONS.items()},
     **{name: Variant(changes, honest_seed_count=1) for name, changes in _HONEST_ABLATIONS.items()},
+    "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", "drift"), honest_seed_count=0),
     "first_rounds": Variant(_FIRST_ROUNDS),
     "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),
     SHORT_UNFILTERED_VARIANT: Variant((_UNFILTERED, "hours=2"), _ALL_ATTACKS, 1, 1),
@@ -98,7 +103,7 @@ def list_runs(variants: Sequence[str], attacks: Sequence[str], seeds: Sequence[i
             runs += [
                 Run(name, attack, seed)
                 for attack in variant.attacks
-                if not attacks or attack in attacks
+                if not attacks or attack in (HONEST, *attacks)
                 for seed in seeds[: variant.attacked_seed_count]
             ]
     return list(dict.fromkeys([*runs, *(run.honest_pair for run in runs)]))

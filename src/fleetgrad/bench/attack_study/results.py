@@ -38,10 +38,13 @@ class CaseResult(msgspec.Struct):
     group_refusal_rates: dict[str, float]
 
 
+def _divide_gains(gain: float, honest_gain: float) -> float:
+    return gain / honest_gain if honest_gain > 0 else math.nan
+
+
 def compute_gain(value: float, honest: Report) -> float:
     """Return 0 at the thermostat's return and 1 at the honest run's final return; NaN if that is no gain."""
-    honest_gain = honest.final_return - honest.thermostat_return
-    return (value - honest.thermostat_return) / honest_gain if honest_gain > 0 else math.nan
+    return _divide_gains(value - honest.thermostat_return, honest.final_return - honest.thermostat_return)
 
 
 def find_hours_to_target(report: Report, honest: Report) -> float | None:
@@ -96,7 +99,8 @@ def _summarize_case(runs: list[Run], reports: Mapping[Run, Report]) -> CaseResul
         mean_bytes_per_online_hour=fmean(report.mean_bytes_per_online_hour for report in attacked),
         max_bytes_in_any_hour=max(report.max_bytes_in_any_hour for report in attacked),
         group_retained_gains={
-            name: gain / honest_group_gains[name] for name, gain in _average_group_gains(attacked).items()
+            name: _divide_gains(gain, honest_group_gains[name])
+            for name, gain in _average_group_gains(attacked).items()
         },
         group_refusal_rates=refusal_rates,
     )
