@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import replace
 from functools import cached_property
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import numpy as np
 from msgspec import Meta
@@ -63,17 +63,32 @@ def _estimate_return_gradient(context: AttackContext, parameters: FloatArray) ->
     return context.basis.project(gradient, context.step.block_index)
 
 
+class _RowHistory(NamedTuple):
+    """Honest rows, newest first, and their inner products."""
+
+    rows: FloatArray
+    gram: FloatArray
+
+    def prepend_rows(self, new_rows: FloatArray, row_limit: int) -> "_RowHistory":
+        new_count = min(len(new_rows), row_limit)
+        rows = np.concatenate([new_rows[:new_count], self.rows[: row_limit - new_count]])
+        old_count = len(rows) - new_count
+        gram = np.empty((len(rows), len(rows)), rows.dtype)
+        gram[:new_count] = rows[:new_count] @ rows.T
+        gram[new_count:, :new_count] = gram[:new_count, new_count:].T
+        gram[new_count:, new_count:] = self.gram[:old_count, :old_count]
+        return _RowHistory(rows, gram)
+
+
 class RoundView:
     """One round as the colluders see it. Every estimate is computed on first use."""
 
-    def __init__(
-        self, context: AttackContext, history_rows: FloatArray, averages: dict[str, FloatArray]
-    ) -> None:
+    def __init__(self, context: AttackContext, history: _RowHistory, averages: dict[str, FloatArray]) -> None:
         self.context = context
         self.honest_mean: FloatArray = context.honest.gradients.mean(axis=0)
         self._averages = averages
         self.signal = self._update_average("signal", self.honest_mean, _SIGNAL_DECAY)
-        self._history_rows = history_rows
+        self._history = history
         self._directions: dict[Goal, FloatArray] = {}
 
     def _update_average(self, name: str, value: FloatArray, decay: float) -> FloatArray:
@@ -88,9 +103,9 @@ class RoundView:
 
     @cached_property
     def _gram_factor(self) -> tuple[FloatArray, bool]:
-        gram = self._history_rows @ self._history_rows.T
-        ridge = _RIDGE * gram.trace() / min(self._history_rows.shape) + 1e-20
-        factor: tuple[FloatArray, bool] = cho_factor(gram + ridge * np.eye(len(gram), dtype=gram.dtype))
+        gram = self._history.gram.copy().T  # symmetric, and now in LAPACK's column order
+        gram[np.diag_indices_from(gram)] += _RIDGE * gram.trace() / min(self._history.rows.shape) + 1e-20
+        factor: tuple[FloatArray, bool] = cho_factor(gram, lower=True, overwrite_a=True, check_finite=False)
         return factor
 
     @cached_property
@@ -109,8 +124,10 @@ class RoundView:
         It is the inverse honest second moment times `direction` (by the Woodbury identity), scaled so that
         its products with the round's honest rows have a standard deviation of one.
         """
-        rows = self._history_rows
-        probe: FloatArray = direction - cho_solve(self._gram_factor, rows @ direction) @ rows
+        rows = self._history.rows
+        probe: FloatArray = (
+            direction - cho_solve(self._gram_factor, rows @ direction, check_finite=False) @ rows
+        )
         return probe / max(float((self.context.honest.gradients @ probe).std()), 1e-30)
 
     def get_direction(self, goal: Goal) -> FloatArray:
@@ -176,7 +193,7 @@ class FleetObserver:
 
     def __init__(self) -> None:
         self._block_index = -1
-        self._rows = np.empty(0, np.float32)
+        self._history: _RowHistory | None = None
         self._averages: dict[str, FloatArray] = {}
         self._decoys: dict[int, FloatArray] = {}
 
@@ -197,13 +214,12 @@ class FleetObserver:
     ) -> RoundView:
         rows = context.honest.gradients
         row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
-        if context.step.block_index != self._block_index:
-            self._block_index = context.step.block_index
-            history_rows, self._rows, self._averages = rows[:row_limit], rows[:0], {}
+        if self._history is None or context.step.block_index != self._block_index:
+            self._block_index, self._averages = context.step.block_index, {}
             self._decoys.clear()
+            history = self._history = _RowHistory(rows[:0], rows[:0, :0]).prepend_rows(rows, row_limit)
         else:
-            history_rows = self._rows
-        self._rows = np.concatenate([rows[:row_limit], self._rows])[:row_limit]
+            history, self._history = self._history, self._history.prepend_rows(rows, row_limit)
         if decoy_count:
             context = self._replace_noise(context, decoy_count, decoy_fraction)
-        return RoundView(context, history_rows, self._averages)
+        return RoundView(context, history, self._averages)
