@@ -116,4 +116,4 @@ def test_aggregate_keeps_a_signal_that_every_row_shares(rows):
 
 def test_benchmark_error_is_at_most_cafs():
     result = run_aggregate_benchmark(row_count=200, width=256, thread_count=1)
-    assert 1 <= result["comparison_worst_error"] <= result["comparison_worst_caf_error"]
+    assert 1 <= result["worst_error"] <= result["worst_caf_error"]

@@ -16,8 +16,6 @@ from fleetgrad.learning.aggregate import compute_pessimistic_mean
 from fleetgrad.learning.defence import filter_gradients
 from fleetgrad.learning.rows import ScaledRows
 
-_COMPARISON_SHAPE = (1000, 4096)
-
 
 def run_aggregate_benchmark(
     row_count: int = 3000, width: int = 200_000, thread_count: int = 8, seed: int = 0
@@ -40,18 +38,13 @@ def run_aggregate_benchmark(
             peak_bytes = max(peak_bytes, tracemalloc.get_traced_memory()[1])
             tracemalloc.stop()
             errors[attack] = fleet.compute_error(mean)
-            caf_errors[attack] = _compute_caf_error(fleet, rng)
+            caf_errors[attack] = fleet.compute_error(compute_caf_mean(fleet.rows, fleet.colluder_count, rng))
         start = time.perf_counter()
         np.ones(row_count, np.float32) @ fleet.rows
         pass_seconds = time.perf_counter() - start
-        small = SyntheticRound(*_COMPARISON_SHAPE, thread_count, rng)
-        comparison = [
-            (small.compute_error(_aggregate_round(small, rng)), _compute_caf_error(small, rng))
-            for _ in small.iterate_attacks()
-        ]
-    small_error, small_caf_error = np.max(comparison, axis=0).tolist()
-    if not small_error <= small_caf_error:
-        raise FleetgradError(f"the worst error {small_error:.2f} exceeds CAF's {small_caf_error:.2f}")
+    worst_error, worst_caf_error = max(errors.values()), max(caf_errors.values())
+    if not worst_error <= worst_caf_error:
+        raise FleetgradError(f"worst_error={worst_error:.2f} exceeds worst_caf_error={worst_caf_error:.2f}")
     return {
         "row_count": row_count,
         "width": width,
@@ -59,10 +52,8 @@ def run_aggregate_benchmark(
         "seconds": max(seconds.values()),
         "one_pass_seconds": pass_seconds,
         "memory_ratio": 1 + peak_bytes / fleet.rows.nbytes,
-        "worst_error": max(errors.values()),
-        "worst_caf_error": max(caf_errors.values()),
-        "comparison_worst_error": small_error,
-        "comparison_worst_caf_error": small_caf_error,
+        "worst_error": worst_error,
+        "worst_caf_error": worst_caf_error,
         "seconds_by_attack": seconds,
         "error_by_attack": errors,
         "caf_error_by_attack": caf_errors,
@@ -72,7 +63,3 @@ def run_aggregate_benchmark(
 def _aggregate_round(fleet: SyntheticRound, rng: np.random.Generator) -> FloatArray:
     scales = filter_gradients(fleet.rows, fleet.colluder_count, LearningConfig(), rng).scales
     return compute_pessimistic_mean(ScaledRows.from_scales(fleet.rows, scales), fleet.colluder_count)
-
-
-def _compute_caf_error(fleet: SyntheticRound, rng: np.random.Generator) -> float:
-    return fleet.compute_error(compute_caf_mean(fleet.rows, fleet.colluder_count, rng))
