@@ -128,3 +128,34 @@ def test_action_bounds_whose_range_overflows_are_refused(monkeypatch):
     monkeypatch.setattr(EchoEnvironment, "action_space", gymnasium.spaces.Box(-bound, bound, (1,)))
     with pytest.raises(InputError, match="bounded float Box"):
         create_from_table(name="Echo-v0")
+
+
+def run_one_step(monkeypatch, step_result):
+    monkeypatch.setattr(EchoEnvironment, "step", lambda self, action: step_result)
+    episodes = create_from_table(name="Echo-v0").start_episodes("fleet", INDEXES, INDEXES)
+    return episodes.step(np.zeros((len(INDEXES), 1)))[0]
+
+
+def test_reward_may_be_an_array_of_one_value(monkeypatch):
+    rewards = run_one_step(monkeypatch, (np.ones(1), np.array([2.5]), False, False, {}))
+    np.testing.assert_array_equal(rewards, 2.5)
+
+
+@pytest.mark.parametrize(
+    ("step_result", "expected_message"),
+    [
+        ((np.ones(2), 0.0, False, False, {}), "observation has 2 values; expected 1"),
+        ((np.ones(1), np.ones(2), False, False, {}), "reward has 2 values; expected 1"),
+    ],
+)
+def test_step_result_of_another_size_is_refused(monkeypatch, step_result, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        run_one_step(monkeypatch, step_result)
+
+
+def test_step_result_of_the_old_gym_interface_is_refused(monkeypatch):
+    monkeypatch.setattr(EchoEnvironment, "step", lambda self, action: (np.ones(1), 0.0, False, {}))
+    monkeypatch.setattr(gymnasium, "EchoEnvironment", EchoEnvironment, raising=False)
+    task = create_from_table(name="gymnasium:EchoEnvironment", horizon=3)
+    with pytest.raises(InputError, match="expected a tuple of 5 values"):
+        task.start_episodes("fleet", INDEXES, INDEXES).step(np.zeros((len(INDEXES), 1)))

@@ -31,7 +31,27 @@ class GymnasiumEpisodes:
         self._step_count = 0
         self._observations = np.empty((len(environments), len(task.observation_names)))
         for row, environment in self._running.items():
-            self._observations[row] = task.flatten_observation(environment.reset(seed=seeds[row])[0])
+            result = self._require_tuple("reset", environment.reset(seed=seeds[row]), 2)
+            self._store_observation(row, result[0])
+
+    def _require_tuple(self, method_name: str, result: Any, length: int) -> tuple[Any, ...]:
+        if not (isinstance(result, tuple) and len(result) == length):
+            raise InputError(
+                f"environment {self._task.name!r}: {method_name} returned {result!r:.200}; "
+                f"expected a tuple of {length} values, as in Gymnasium 1.0"
+            )
+        return result
+
+    def _require_size(self, name: str, values: FloatArray, size: int) -> FloatArray:
+        if values.size != size:
+            raise InputError(
+                f"environment {self._task.name!r}: {name} has {values.size} values; expected {size}"
+            )
+        return values
+
+    def _store_observation(self, row: int, observation: Any) -> None:
+        values = self._task.flatten_observation(observation)
+        self._observations[row] = self._require_size("observation", values, self._observations.shape[1])
 
     def _require_finite(self, name: str, values: FloatArray) -> FloatArray:
         if not np.isfinite(values).all():
@@ -46,9 +66,10 @@ class GymnasiumEpisodes:
         rewards, finished = np.zeros(len(actions)), np.ones(len(actions), np.bool_)
         self._step_count += 1
         for row, environment in list(self._running.items()):
-            observation, reward, is_terminated, is_truncated, _ = environment.step(native_actions[row])
-            self._observations[row] = self._task.flatten_observation(observation)
-            rewards[row] = float(reward)
+            result = self._require_tuple("step", environment.step(native_actions[row]), 5)
+            observation, reward, is_terminated, is_truncated, _ = result
+            self._store_observation(row, observation)
+            rewards[row] = self._require_size("reward", np.asarray(reward), 1).item()
             if is_terminated or is_truncated or self._step_count == self._task.horizon:
                 self._task.release_environment(self._running.pop(row))
             else:
@@ -216,7 +237,9 @@ def create_external_task(config: EnvironmentConfig) -> Task:
     options = _choose_options(config, [0.5] * len(config.member_options))
     try:
         if config.simulator_options:
-            create_environment(**options | config.simulator_options)
+            simulator_sample = create_environment(**options | config.simulator_options)
+            if isinstance(simulator_sample, gymnasium.Env):
+                simulator_sample.close()
         sample = create_environment(**options)
     except (gymnasium.error.Error, ImportError, TypeError, ValueError) as error:
         raise InputError(f"cannot create the environment name={config.name!r}: {error}") from error

@@ -44,15 +44,36 @@ class Churn:
             start = end + rng.expovariate(offline_rate)
 
 
+@dataclass(frozen=True)
+class _ValidatedAvailability:
+    """Refuses sessions that are out of order, and drops the time before the run."""
+
+    name: str
+    model: AvailabilityModel
+
+    def iterate_sessions(self, member_index: int, rng: random.Random) -> Iterator[tuple[float, float]]:
+        previous_end = -math.inf
+        for start, end in self.model.iterate_sessions(member_index, rng):
+            if not previous_end <= start <= end:
+                raise InputError(
+                    f"fleet.availability_model={self.name!r}: member_index={member_index} has the session "
+                    f"({start}, {end}) after one with end={previous_end}; expected sessions in order"
+                )
+            previous_end = end
+            if end > 0:
+                yield max(start, 0.0), end
+
+
 def create_availability_model(config: FleetConfig) -> AvailabilityModel:
     """Return the model of the controllers that are not always online."""
     online_fraction = (config.online_count - config.adversary_count) / (
         config.enrolled_count - config.adversary_count
     )
-    return create_plugin(
+    model: AvailabilityModel = create_plugin(
         "fleet.availability_model",
         config.availability_model,
         {"churn": Churn},
         config.availability_options,
         online_fraction,
     )
+    return _ValidatedAvailability(config.availability_model, model)

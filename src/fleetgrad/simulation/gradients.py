@@ -18,7 +18,7 @@ from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.quantizer import encode_gradient
-from fleetgrad.simulation.attacks.interface import AttackContext
+from fleetgrad.simulation.attacks.interface import AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.registry import create_attacks
 
 _CACHED_PARAMETER_COUNT = 48
@@ -34,6 +34,20 @@ class GradientJob:
     block_indexes: tuple[int, ...]
     gradients: dict[int, FloatArray] = field(default_factory=dict)
     submission_count: int = 1
+
+
+def _validate_crafted_rows(attack_name: str, crafted: object, expected_shape: tuple[int, ...]) -> None:
+    prefix = f"{attack_name}.craft_rows returned"
+    if not isinstance(crafted, CraftedRows):
+        raise InputError(f"{prefix} {type(crafted).__name__}; expected CraftedRows")
+    if crafted.gradients.shape != expected_shape:
+        raise InputError(f"{prefix} shape {crafted.gradients.shape}; expected {expected_shape}")
+    for name in ("base_versions", "submission_counts"):
+        values = getattr(crafted, name)
+        if values is not None and not (
+            len(values) == expected_shape[0] and 0 <= min(values) <= max(values) < 2**32
+        ):
+            raise InputError(f"{prefix} {name}={values}; expected {expected_shape[0]} values in [0, 2^32)")
 
 
 class Trainer:
@@ -137,11 +151,7 @@ class Trainer:
                     rng,
                 )
             )
-            if crafted.gradients.shape != own_gradients.shape:
-                raise InputError(
-                    f"{type(attack).__name__}.craft_rows returned shape {crafted.gradients.shape}; "
-                    f"expected {own_gradients.shape}"
-                )
+            _validate_crafted_rows(type(attack).__name__, crafted, own_gradients.shape)
             for row, job in enumerate(group):
                 job.gradients[step.block_index] = crafted.gradients[row]
                 if crafted.base_versions is not None:

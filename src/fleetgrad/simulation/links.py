@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -55,7 +55,28 @@ def sample_no_delay(now: float) -> list[float]:
     return [0.0]
 
 
+@dataclass(frozen=True)
+class _ValidatedLinks:
+    name: str
+    model: LinkModel
+
+    def create_link(self, member_index: int, rng: random.Random) -> DelaySampler:
+        sample_delays = self.model.create_link(member_index, rng)
+
+        def sample_valid_delays(now: float) -> list[float]:
+            delays = sample_delays(now)
+            if not (isinstance(delays, Collection) and all(delay >= 0 for delay in delays)):
+                raise InputError(
+                    f"fleet.link_model={self.name!r}: member_index={member_index} has delays={delays!r}; "
+                    "expected a list of seconds >= 0"
+                )
+            return list(delays)
+
+        return sample_valid_delays
+
+
 def create_link_model(config: FleetConfig) -> LinkModel:
-    return create_plugin(
+    model: LinkModel = create_plugin(
         "fleet.link_model", config.link_model, {"cellular": CellularLinks}, config.link_options
     )
+    return _ValidatedLinks(config.link_model, model)

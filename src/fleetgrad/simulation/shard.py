@@ -108,9 +108,9 @@ class Shard(AgentListener):
         for index in member_indexes:
             rng = create_member_random(trainer.scenario.seed, "availability", index)
             if index < trainer.scenario.fleet.adversary_count:
-                sessions = iter([(0.0, math.inf)])
+                sessions: Iterator[tuple[float, float]] = iter([(0.0, math.inf)])
             else:
-                sessions = iter(availability.iterate_sessions(index, rng))
+                sessions = availability.iterate_sessions(index, rng)
             self._schedule_session(index, sessions)
 
     @property
