@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from fleetgrad.bench.load_study.experiment import create_load_scenario, measure_load
+from fleetgrad.coordinator.manifest import decode_manifest_table
 
 
 def run_round_benchmark(
@@ -28,10 +29,12 @@ def run_round_benchmark(
     delays = [
         ack.unix_time - item.close_unix_time for item in measurement.rounds for ack in item.acknowledgements
     ]
+    decision_count = sum(len(decode_manifest_table(item.body.manifest)) for item in measurement.rounds)
     return {
         "p99_seconds": float(np.quantile(delays, 0.99)),
         "median_seconds": float(np.median(delays)),
         "max_seconds": max(delays),
+        "unacknowledged_count": decision_count - len(delays),
         "submissions_per_round": len(delays) / len(measurement.rounds),
         "submissions_per_second": len(delays) / measurement.seconds,
         "committed_versions": sum(item.body.step is not None for item in measurement.rounds),

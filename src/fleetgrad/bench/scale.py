@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from fleetgrad.bench.load_study.experiment import sum_cpu_seconds
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.bench.load_study.reconnection import read_client_timings
 from fleetgrad.config.scenario import Scenario, create_scenario
@@ -24,17 +25,28 @@ from fleetgrad.simulation.workers import count_usable_cores
 
 _SETTLING_SECONDS = 60.0
 _STORM_SECONDS = 90.0
+_RETRY_SECONDS = 15.0
+"""Later fetches are not counted: the storm takes their agents offline before they can retry."""
 _AGENTS_PER_WORKER = 8000
 
 
 class _Observer:
-    """Notes when the fleet started. Of a local cluster it also samples the memory and kills the leader."""
+    """Notes when the fleet started. Of a local cluster it also samples its load and kills the leader."""
 
     def __init__(self, cluster: LocalCluster | None, kill_seconds: float) -> None:
         self.start_unix_time = 0.0
         self.max_replica_bytes = 0
+        self._cpu_samples: list[tuple[float, float]] = []
         self.killed_replica: str | None = None
         self._cluster, self._kill_seconds = cluster, kill_seconds
+
+    @property
+    def steady_core_count(self) -> float | None:
+        """The CPU seconds per second of all replicas together, before the leader is killed."""
+        if not self._cpu_samples:
+            return None
+        seconds, cpu_seconds = np.subtract(self._cpu_samples[-1], self._cpu_samples[0]).tolist()
+        return float(cpu_seconds / seconds)
 
     def observe(self, progress: Progress) -> None:
         self.start_unix_time = self.start_unix_time or time.time() - progress.fleet_seconds
@@ -45,6 +57,8 @@ class _Observer:
                 process.memory_info().rss for process in self._cluster.list_processes(name).values()
             )
             self.max_replica_bytes = max(self.max_replica_bytes, resident_bytes)
+        if self.killed_replica is None and progress.fleet_seconds >= _SETTLING_SECONDS:
+            self._cpu_samples.append((progress.fleet_seconds, sum(sum_cpu_seconds(self._cluster).values())))
         if self.killed_replica is None and progress.fleet_seconds >= self._kill_seconds:
             self.killed_replica = self._cluster.find_learner_leader()
             self._cluster.kill_replicas(*filter(None, [self.killed_replica]))
@@ -68,9 +82,12 @@ def _create_scale_scenario(enrolled_count: int, online_count: int, steady_second
 
 def _summarize_clients(history_directory: Path, steady_time: float, storm_time: float) -> dict[str, Any]:
     timings = read_client_timings(history_directory)
-    fetch_seconds = [
-        seconds for sent_time, seconds in timings.fetches if steady_time <= sent_time < storm_time - 1
-    ]
+
+    def is_steady(sent_time: float) -> bool:
+        return steady_time <= sent_time < storm_time - _RETRY_SECONDS
+
+    fetch_seconds = [seconds for sent_time, seconds in timings.fetches if is_steady(sent_time)]
+    retried_seconds = [seconds for sent_time, seconds in timings.fetches_with_retries if is_steady(sent_time)]
     storm_agents = [
         agent for agent, sent_time in timings.first_request_times.items() if sent_time >= storm_time - 1
     ]
@@ -81,6 +98,8 @@ def _summarize_clients(history_directory: Path, steady_time: float, storm_time: 
         "fetch_count": len(fetch_seconds),
         "fetch_median_seconds": float(np.median(fetch_seconds)),
         "fetch_p99_seconds": float(np.quantile(fetch_seconds, 0.99)),
+        "unserved_fetch_count": sum(map(is_steady, timings.unserved_fetch_times)),
+        "fetch_p99_seconds_with_retries": float(np.quantile(retried_seconds, 0.99, method="higher")),
         "storm_agent_count": len(storm_agents),
         "storm_unserved_count": len(storm_agents) - len(served_times),
         "storm_served_seconds": max(served_times, default=math.inf) - storm_time,
@@ -139,7 +158,8 @@ def run_scale_benchmark(
             trainer_type=PrecomputedTrainer,
             report_progress=observer.observe,
         )
-        if violation_count := check_history([history_directory]).violation_count:
+        archive_paths = [config.archive_path for config in cluster.configs.values()] if cluster else []
+        if violation_count := check_history([history_directory], archive_paths).violation_count:
             raise FleetgradError(f"the clients' history has violation_count={violation_count}")
         steady_time = observer.start_unix_time + _SETTLING_SECONDS
         storm_time = steady_time + steady_seconds
@@ -147,5 +167,6 @@ def run_scale_benchmark(
             **_summarize_clients(history_directory, steady_time, storm_time),
             **_summarize_rounds(client, first_index, steady_time, storm_time),
             "killed_replica": observer.killed_replica,
+            "steady_core_count": observer.steady_core_count,
             "max_replica_resident_bytes": observer.max_replica_bytes or None,
         }

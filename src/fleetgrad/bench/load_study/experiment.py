@@ -59,7 +59,7 @@ def _format_taskset(cores: Sequence[int]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
-def _sum_cpu_seconds(cluster: LocalCluster) -> dict[str, float]:
+def sum_cpu_seconds(cluster: LocalCluster) -> dict[str, float]:
     totals: dict[str, float] = {}
     for name in cluster.names:
         for process_name, process in cluster.list_processes(name).items():
@@ -145,11 +145,11 @@ def measure_load(
                 time.time() + start_delay,
                 (round_count + _WARM_UP_ROUNDS + 2) * round_seconds,
             )
-            cpu_seconds_before = _sum_cpu_seconds(cluster)
+            cpu_seconds_before = sum_cpu_seconds(cluster)
             pool.start_call("run", time.monotonic() + start_delay, seconds, rate / generator_count)
             acknowledgements = list(chain(*pool.wait_for_results()))
             cpu_seconds = {
-                kind: total - cpu_seconds_before[kind] for kind, total in _sum_cpu_seconds(cluster).items()
+                kind: total - cpu_seconds_before[kind] for kind, total in sum_cpu_seconds(cluster).items()
             }
         rounds = _match_rounds(_read_round_entries(client), acknowledgements)
     first_time = start_unix_time + (_WARM_UP_ROUNDS - 1) * round_seconds

@@ -32,6 +32,10 @@ class ReplacedFleet:
 class ClientTimings:
     fetches: list[tuple[float, float]] = field(default_factory=list)
     """The (Unix time of the request, seconds to the first part) of each fetch that was served."""
+    fetches_with_retries: list[tuple[float, float]] = field(default_factory=list)
+    """The same, from an agent's first unserved request. Infinite if no later request was served."""
+    unserved_fetch_times: list[float] = field(default_factory=list)
+    """Of the requests that were refused or got no reply."""
     first_request_times: dict[str, float] = field(default_factory=dict)
     first_policy_times: dict[str, float] = field(default_factory=dict)
 
@@ -40,15 +44,23 @@ def read_client_timings(history_directory: Path) -> ClientTimings:
     timings = ClientTimings()
     for path in list_history_files([history_directory]):
         fetch_times: dict[tuple[str, int], float] = {}
+        first_attempt_times: dict[str, float] = {}
         for event in read_client_history(path).events:
             if isinstance(event, RequestSent):
                 timings.first_request_times.setdefault(event.agent, event.time)
                 if event.target_version is not None:
                     fetch_times[event.agent, event.counter] = event.time
+                    first_attempt_times.setdefault(event.agent, event.time)
             elif isinstance(event, PolicyInstalled):
                 timings.first_policy_times.setdefault(event.agent, event.time)
             elif isinstance(event, ReplyReceived) and (
-                sent := fetch_times.pop((event.agent, event.counter), None)
+                sent_time := fetch_times.pop((event.agent, event.counter), None)
             ):
-                timings.fetches.append((sent, event.time - sent))
+                timings.fetches.append((sent_time, event.time - sent_time))
+                if first_time := first_attempt_times.pop(event.agent, None):
+                    timings.fetches_with_retries.append((first_time, event.time - first_time))
+        timings.unserved_fetch_times += fetch_times.values()
+        timings.fetches_with_retries += [
+            (first_time, math.inf) for first_time in first_attempt_times.values()
+        ]
     return timings
