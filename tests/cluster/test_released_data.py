@@ -43,11 +43,6 @@ def fixture_addresses():
         yield
 
 
-def read_format_version(path):
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        return connection.execute("PRAGMA user_version").fetchone()[0]
-
-
 def assert_archive_is_whole(path, expected, read_only):
     with contextlib.closing(Archive(path, read_only)) as archive:
         entry_count, digests = expected["entry_count"], expected["policy_digests"]
@@ -63,9 +58,9 @@ def assert_archive_is_whole(path, expected, read_only):
 def test_archive_is_read_unchanged_and_migrated_by_a_writer(tmp_path, expected, name):
     path = tmp_path / name / "archive.sqlite"
     assert_archive_is_whole(path, expected, read_only=True)
-    assert read_format_version(path) == 1
+    assert archive_schema.needs_migration(path)
     assert_archive_is_whole(path, expected, read_only=False)
-    assert read_format_version(path) == archive_schema.ARCHIVE_FORMAT_VERSION
+    assert not archive_schema.needs_migration(path)
 
 
 def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
@@ -74,7 +69,7 @@ def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
         patch.setattr(archive_schema, "_MIGRATION", archive_schema._MIGRATION + "SELECT failure();")
         with pytest.raises(sqlite3.DatabaseError, match="failure"):
             Archive(path)
-    assert read_format_version(path) == 1
+    assert archive_schema.needs_migration(path)
     assert_archive_is_whole(path, expected, read_only=False)
 
 

@@ -1,5 +1,6 @@
 """Opening the archive's SQLite database."""
 
+import contextlib
 import sqlite3
 import zlib
 from pathlib import Path
@@ -68,14 +69,29 @@ class ArchiveFormatError(FleetgradError):
     """The database is not an archive that this release can read."""
 
 
+def needs_migration(path: Path) -> bool:
+    """Return whether a writer would migrate the archive. False for an absent or unreadable one."""
+    with contextlib.suppress(sqlite3.Error), contextlib.closing(_connect(path, read_only=True)) as connection:
+        return 0 < _read_format_version(connection) < ARCHIVE_FORMAT_VERSION
+    return False
+
+
+def _connect(path: Path, read_only: bool) -> sqlite3.Connection:
+    address = f"{path.resolve().as_uri()}?mode=ro" if read_only else str(path)
+    return sqlite3.connect(address, uri=read_only, isolation_level=None, check_same_thread=False)
+
+
+def _read_format_version(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("PRAGMA user_version").fetchone()[0])
+
+
 def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
     """Return a connection in autocommit mode. A writer creates or migrates the schema, atomically."""
-    address = f"{path.resolve().as_uri()}?mode=ro" if read_only else str(path)
-    connection = sqlite3.connect(address, uri=read_only, isolation_level=None, check_same_thread=False)
+    connection = _connect(path, read_only)
     try:
         connection.create_function("crc32", 1, zlib.crc32, deterministic=True)
         connection.execute("PRAGMA cache_size = -32768")
-        format_version = connection.execute("PRAGMA user_version").fetchone()[0]
+        format_version = _read_format_version(connection)
         if not (1 if read_only else 0) <= format_version <= ARCHIVE_FORMAT_VERSION:
             raise ArchiveFormatError(
                 f"{path} has archive format {format_version}; expected 1 to {ARCHIVE_FORMAT_VERSION}"

@@ -62,8 +62,7 @@ def find_recent_mismatch(archive: Archive) -> str:
     """
     connection, state = archive.connection, archive.state
     archive.get_coefficients(state.version)
-    if not _agents_match(archive, reversed(list(archive.entries.iterate_admin_entries()))):
-        return "agents"
+    archive.agents.verify_agents()
     # A submission decided before the minimum base version is stale, so it can never be applied.
     first_index = archive.entries.find_latest_version_entry(state.min_base_version).index
     for entry in archive.iterate_entries(first_index, state.head_index):
@@ -83,9 +82,10 @@ def _checkpoint_matches(archive: Archive, parent: State, state: State) -> bool:
 
 
 def find_any_mismatch(archive: Archive) -> str:
-    """Check the tables that grow with the log against all entries. Returns as `find_recent_mismatch`."""
+    """Check the derived tables against all entries. Returns as `find_recent_mismatch`."""
     connection = archive.connection
-    archive.agents.verify_agents()
+    if not _agents_match(archive, reversed(list(archive.entries.iterate_admin_entries()))):
+        return "agents"
     rounds = connection.execute("SELECT round_index, entry_index FROM rounds ORDER BY round_index")
     versions = connection.execute("SELECT version, entry_index FROM versions ORDER BY version")
     state: State | None = None

@@ -21,6 +21,7 @@ from fleetgrad.server.cluster.maintenance import maintain_etcd
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, get_damage_report_path
+from fleetgrad.storage.archive_schema import needs_migration
 
 # A large archive is verified completely only after the replica serves, which bounds the restart time.
 _LARGE_ARCHIVE_BYTES = 30_000_000
@@ -54,10 +55,12 @@ async def _run_archiver(config: ReplicaConfig) -> None:
     async with create_session(config) as session:
         if not config.archive_path.exists():
             await copy_archive_from_peer(session, create_peer_clients(config, session), config.archive_path)
+        # A migration derives the checksums from the rows, so until a verification they prove nothing.
+        is_migrated = needs_migration(config.archive_path)
         archive = Archive(config.archive_path)
-        is_small = config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES
-        verify_archive(config.archive_path, is_complete=is_small)
-        delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_small else _LARGE_ARCHIVE_DELAY_SECONDS
+        is_complete = is_migrated or config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES
+        verify_archive(config.archive_path, is_complete)
+        delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_complete else _LARGE_ARCHIVE_DELAY_SECONDS
         archiver = Archiver(config, session, archive)
         async with serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()):
             await asyncio.gather(
