@@ -121,5 +121,7 @@ against none. Strong early gradients there are both long and aligned.
 That example's test then failed: its tenth version had a return of -6.3. The fixes were the obvious suspect, but the
 code before them had such drops on six of eight seeds too, at other rounds. Default steps overshoot that task's cliff.
 The largest drop between versions, over 30 rounds and eight seeds: 2.4 at `step_size=2`, 3.4 at 1, 2.7 with
-`max_increment_divergence=0.03`, and none at `step_size=0.5`, which the example now sets. The test is unchanged. A step
-size that adapts to such a task by itself is open work.
+`max_increment_divergence=0.03`, and none at `step_size=0.5`, which the example now sets. The test is unchanged. `step-size.md`
+has the step size that now adapts to such a task.
+
+`reputation.md` replaced the test for aligned rows, and changed the weights that this file describes.

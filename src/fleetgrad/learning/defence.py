@@ -40,6 +40,8 @@ class RoundRecord(NamedTuple):
     residuals: Residuals
     trust: FloatArray
     """In [0, 1] for each of `residuals`. Zero if the round's own filters refused the row."""
+    noise_rows: FloatArray
+    """The trusted residuals, with the weights that their norms give them in the aggregate."""
     assessment: Assessment
 
 
@@ -105,7 +107,7 @@ class Defence(NoDefence):
         self._block_round_count = 0
 
     def record_round(self, record: RoundRecord) -> None:
-        self._noise.add_rows(record.residuals.rows[record.trust > _MIN_NOISE_TRUST])
+        self._noise.add_rows(record.noise_rows)
         self._history.record_round(record.residuals)
         self._reputation.record_round(record.assessment)
         self._block_round_count += 1
@@ -161,5 +163,6 @@ class Defence(NoDefence):
         if self._config.reputation_filter:
             trust = np.minimum(trust, compute_trust(assessment.evidence))
         # A paused round is not recorded, so a distrusted majority would pause commits for good.
-        trust = np.minimum(trust / np.median(trust), 1)
-        return RoundRecord(residuals, trust * has_passed[indexes], assessment)
+        trust = np.minimum(trust / np.median(trust), 1) * has_passed[indexes]
+        noise_rows = residuals.rows * (filtered.scales[indexes] / filtered.tested.scales)[:, None]
+        return RoundRecord(residuals, trust, noise_rows[trust > _MIN_NOISE_TRUST], assessment)
