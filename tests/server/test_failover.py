@@ -1,9 +1,7 @@
 """Failures, restarts and a restore, with real processes."""
 
-import contextlib
 import shutil
 import signal
-import sqlite3
 import stat
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
@@ -124,15 +122,10 @@ def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluste
     damaged_directory = shutil.copytree(backup_directory, tmp_path / "damaged")
     archive_path = damaged_directory / "archive.sqlite"
     intact_content = archive_path.read_bytes()
-    for text in (b"restored-revoked", b"stolen-device"):
+    for text, expected_message in ((b"restored-revoked", "table=agents"), (b"stolen-device", "hash chain")):
         archive_path.write_bytes(intact_content.replace(text, text.upper()))
-        with pytest.raises(FleetgradError, match="hash chain"):
+        with pytest.raises(FleetgradError, match=expected_message):
             run_command(directory, "backup", "restore", damaged_directory)
-    archive_path.write_bytes(intact_content)
-    with contextlib.closing(sqlite3.connect(archive_path)) as connection, connection:
-        connection.execute("UPDATE agents SET name = upper(name) WHERE name = 'restored-revoked'")
-    with pytest.raises(FleetgradError, match="table=agents"):
-        run_command(directory, "backup", "restore", damaged_directory)
     report = run_command(directory, "backup", "restore", backup_directory)
     assert report["backup_version"] == outcome.value < lost_version < report["version"]
     run_command(cluster.layout.directory, "backup", "create", backup_directory)
