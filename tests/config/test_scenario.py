@@ -34,3 +34,9 @@ def test_overrides_take_toml_values_and_bare_strings():
 def test_invalid_setting_is_named(override, expected_message):
     with pytest.raises(InputError, match=expected_message):
         load_scenario(None, [override])
+
+
+@pytest.mark.parametrize(("online_count", "expected"), [(10, (1, 4)), (100, (2, 17)), (3000, (8, 32))])
+def test_small_fleet_gets_short_windows_and_a_reachable_minimum(online_count, expected):
+    config = load_scenario(None, [f"fleet.online_count={online_count}"]).coordinator
+    assert (config.min_window_rounds, config.min_accepted_count) == expected

@@ -4,11 +4,13 @@ import pytest
 from scipy.stats import binom, chisquare
 
 from fleetgrad.config.coordinator import CoordinatorConfig
-from fleetgrad.coordinator.entries import OperatorPause
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.entries import OperatorPause, decode_entry
+from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.rounds import compute_adversary_bound
 from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan, Window
-from fleetgrad.coordinator.state import choose_window_rounds
+from fleetgrad.coordinator.state import apply_entry, choose_window_rounds
 from fleetgrad.protocol.messages import OutcomeCode
 from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
 
@@ -59,6 +61,28 @@ def test_window_follows_the_population_with_hysteresis():
     config = CoordinatorConfig(target_round_size=375)
     sizes = [choose_window_rounds(config, count, 8) for count in (100, 3400, 6000, 150_000)]
     assert sizes == [8, 8, 16, config.max_window_rounds]
+
+
+def test_first_two_windows_are_half_as_long():
+    state = apply_entry(None, decode_entry(create_genesis_entry(JobConfig())), b"")
+    assert state.window.round_count == 12
+    coordinator = Coordinator(
+        min_active_agents=3000, min_window_rounds=8, max_window_rounds=48, max_version_lag=10
+    )
+    assert coordinator.state.window.round_count == 24  # its genesis entry has no first_window_rounds
+    lengths = [coordinator.close_round().next_window_rounds for _ in range(36)]
+    assert [length for length in lengths if length] == [12, 24]
+
+
+def test_sparsely_used_slots_close_and_their_submissions_stay_pending():
+    coordinator = Coordinator(200, min_active_agents=200, min_window_rounds=2, max_window_rounds=2)
+    submit_all(coordinator.clients[:30])
+    first = coordinator.close_round()
+    assert (first.step, first.consumes_slots, decode_manifest(first.manifest)) == (None, True, [])
+    submit_all(coordinator.clients[30:])
+    rounds = [coordinator.close_round() for _ in range(3)]
+    assert rounds[0].adversary_bound == first.adversary_bound
+    assert sum(len(decode_manifest(body.manifest)) for body in rounds) == 200
 
 
 def test_adversaries_who_connect_first_cannot_commit():

@@ -34,11 +34,12 @@ class LearningConfig(Section, frozen=True):
     algorithm: str = "default"
     episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 64
     """The return that undetectable attackers can cost falls as one over this count."""
-    discount: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    discount: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    """If 0, it follows the episode length: 1 up to 100 steps, then a lookahead of a quarter of an episode."""
     step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0
-    """Of the first step, in the Fisher metric, per unit of mean normalized advantage."""
+    """In the Fisher metric, per unit of mean normalized advantage. `learning.schedule` adapts it."""
     step_decay_versions: Annotated[float, Meta(gt=0)] = 35.0
-    """Step n has the size step_size / (1 + n / step_decay_versions)."""
+    """Step n is divided by 1 + n / step_decay_versions."""
     min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.07
     """The decay stops at this fraction of step_size, so that the policy can follow a changing fleet."""
     damping: Annotated[float, Meta(ge=1e-3, le=100)] = 0.03

@@ -34,11 +34,11 @@ def take_corrective_steps(
 ) -> tuple[FloatArray, int]:
     """Return the real coefficients after a step along the whitened `aggregate` and the count of later steps.
 
-    Each later step follows aggregate + simulator gradient(here) - simulator gradient(reference). The
-    simulator enters only as that difference: a zero aggregate gives a zero step, whatever its own optimum.
+    Each later step follows aggregate + simulator gradient(here) - simulator gradient(reference), and is no
+    longer than the first. So a zero aggregate gives a zero step, whatever the simulator's own optimum.
     The steps end when the difference is twice as noisy as one gradient, as when episodes diverge chaotically.
     """
-    max_norm = (2 * max_increment_divergence) ** 0.5
+    max_norm = min((2 * max_increment_divergence) ** 0.5, rate * float(np.linalg.norm(aggregate)))
 
     def compute_increment(direction: FloatArray) -> FloatArray:
         norm = float(np.linalg.norm(direction))

@@ -16,14 +16,14 @@ _MAX_TRIALS = 3
 
 def shorten_overshooting_step(
     reference: Reference, region: TrustRegion, metric: Metric, aggregate: FloatArray, step: Step
-) -> tuple[Step, float | None]:
-    """Return a step whose predicted gain is not negative, and the curvature along it if that was measured.
+) -> tuple[Step, float]:
+    """Return a step whose predicted gain is not negative, and the curvature along it: 0 if not measured.
 
     The prediction takes its slope from the fleet's whitened `aggregate` and only its second derivative from
     the simulator, which can therefore shorten a step but not turn it. The curvature is the fall of the mean
     normalized advantage per unit of distance in the Fisher metric.
     """
-    curvature = None
+    curvature = 0.0
     for _ in range(_MAX_TRIALS):
         if step.divergence < _MIN_DIVERGENCE:
             break

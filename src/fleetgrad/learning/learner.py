@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,15 +17,20 @@ from fleetgrad.learning.curvature import shorten_overshooting_step
 from fleetgrad.learning.defence import Defence, NoDefence, RoundRecord
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.repair import MAX_NORM_RATIO, compute_norm_ratio, update_fleet_covariance
+from fleetgrad.learning.repair import (
+    MAX_NORM_RATIO,
+    MIN_ROW_COUNT,
+    compute_norm_ratio,
+    update_fleet_covariance,
+)
 from fleetgrad.learning.schedule import (
+    SHORT_LAG,
     Schedule,
-    compute_agreement,
     decode_optimizer_state,
     encode_optimizer_state,
 )
 from fleetgrad.learning.sparse_rewards import find_exploration_step
-from fleetgrad.learning.staleness import SHORT_LAG, choose_knots, correct_staleness
+from fleetgrad.learning.staleness import choose_knots, compute_step_cosine, correct_staleness
 from fleetgrad.learning.trust_region import TrustRegion
 from fleetgrad.policy.basis import BlockBasis
 
@@ -73,7 +79,7 @@ class NaturalGradientLearner:
         reference = self._get_reference(context)
         if reference is not None and self._config.staleness == "control_variate":
             for lag in choose_knots(min(_PREPARED_LAG, self._schedule.step_index)):
-                reference.get_base_outputs(lag)
+                reference.get_base_divergence(lag)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         config, reference = self._config, self._get_reference(context)
@@ -89,7 +95,7 @@ class NaturalGradientLearner:
         simulator_norms = norms = compute_row_norms(rows)
         norm_ratio = compute_norm_ratio(metric, batch.gradients, rows)
         rng = np.random.default_rng([self._seed, context.parent_version, 1])
-        if config.metric_repair and norm_ratio > MAX_NORM_RATIO:
+        if config.metric_repair and norm_ratio > MAX_NORM_RATIO and len(rows) >= MIN_ROW_COUNT:
             if covariance is None:
                 accepted = self._defence.aggregate_rows(
                     batch, rows, weights, metric.expected_norm, rng
@@ -120,7 +126,7 @@ class NaturalGradientLearner:
         )
         region = TrustRegion(config, self._basis, reference, median_lag, self._memory.rounding_error)
         if (exploration := find_exploration_step(reference, batch.gradients)) is not None:
-            step, curvature = region.limit_step(exploration), None
+            step, curvature = region.limit_step(exploration), 0.0
         else:
             step = region.limit_step(values)
             step, curvature = shorten_overshooting_step(reference, region, metric, aggregate.mean, step)
@@ -129,7 +135,9 @@ class NaturalGradientLearner:
             covariance = update_fleet_covariance(
                 covariance, batch.gradients, simulator_norms, aggregate.accepted
             )
-        cosine = compute_agreement(reference, metric, aggregate.mean, median_lag)
+        cosine = None
+        if 2 * median_lag < self._schedule.step_index:
+            cosine = compute_step_cosine(reference, metric, aggregate.mean, median_lag)
         schedule = self._schedule.advance_step(config, cosine, median_lag).record_curvature(
             curvature, median_lag
         )
@@ -163,21 +171,28 @@ class NaturalGradientLearner:
         if key == self._context_key:
             return self._reference
         self._schedule, memory = self._load_memory(context.optimizer_state)
-        if memory.residuals is not None:
-            self._defence.record_round(memory.residuals)
         rng = np.random.default_rng([self._seed, context.parent_version, 0])
         previous, self._reference, self._context_key = self._reference, None, None
-        try:
-            reference = Reference(
-                self._config, self._basis, self._task, context, self._schedule.step_index, previous, rng
-            )
-        except FloatingPointError:
-            return None
+        with ThreadPoolExecutor(1) as executor:  # the defence needs the reference only after a rotation
+            preparation = executor.submit(self._prepare_defence, memory, rng.spawn(1)[0])
+            try:
+                reference = Reference(
+                    self._config, self._basis, self._task, context, self._schedule, previous, rng
+                )
+            except FloatingPointError:
+                return None
+            finally:
+                preparation.result()
         if reference.transition is not None:
             memory = _Memory()
-        self._defence.prepare_round(reference.transition, rng)
+            self._defence.prepare_round(reference.transition, rng)
         self._context_key, self._reference, self._memory = key, reference, memory
         return reference
+
+    def _prepare_defence(self, memory: _Memory, rng: np.random.Generator) -> None:
+        if memory.residuals is not None:
+            self._defence.record_round(memory.residuals)
+        self._defence.prepare_round(None, rng)
 
     def _store_memory(self, schedule: Schedule, memory: _Memory, step_data: bytes) -> bytes:
         """Return the optimizer state that selects `memory`."""

@@ -25,13 +25,14 @@ class Metric:
         self.fisher = fisher
         mean_eigenvalue = max(float(fisher.diagonal().mean()), _MIN_RIDGE)
         damped = np.array(fisher.T, np.float32, order="F")
-        damped[np.diag_indices_from(damped)] += (damping + noise) * mean_eigenvalue
+        self.ridge: float = (damping + noise) * mean_eigenvalue
+        damped[np.diag_indices_from(damped)] += self.ridge
         factor = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
         self._inverse_factor: FloatArray = strtri(factor, lower=True, overwrite_c=True)[0]
         inverse_trace = float(np.vecdot(self._inverse_factor.T, self._inverse_factor.T).sum(dtype=np.float64))
         self.expected_norm: float = max(len(fisher) - damping * mean_eigenvalue * inverse_trace, 1e-6) ** 0.5
         """The root mean square norm of whitened, encoded gradients whose second moment is F."""
-        self.effective_rank: float = max(len(fisher) - (damping + noise) * mean_eigenvalue * inverse_trace, 1)
+        self.effective_rank: float = max(len(fisher) - self.ridge * inverse_trace, 1)
         """About the count of eigenvalues of F above the ridge."""
         self._noise_gain = noise * inverse_trace / len(fisher)
 

@@ -14,7 +14,7 @@ from fleetgrad.policy.basis import BlockBasis
 
 _PAIRS_PER_MEMBER = 8
 _EPISODES_PER_MEMBER = 2 * _PAIRS_PER_MEMBER
-_STEP_COUNT = 6144
+_STEP_COUNT = 4608
 _STANDARD_ERROR_COUNT = 2
 
 

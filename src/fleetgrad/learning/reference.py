@@ -8,12 +8,13 @@ from fleetgrad.envs.task import Task
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.paired_rollouts import PairedRollouts
+from fleetgrad.learning.schedule import Schedule
 from fleetgrad.learning.states import ReferenceStates
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_relative_noise
 
-_INITIAL_DAMPING = 4.0
-_DAMPING_DECAY_STEPS = 3
+_MIN_TRACE = 3.0
+"""A Fisher matrix with a smaller trace gets the ridge of one with this trace."""
 _MAX_NOISE_RATIO = 2.0
 """Bounds the whitened variance of the encoding noise, relative to that of the gradient."""
 _STATE_COUNT = 1024
@@ -35,21 +36,18 @@ class Reference:
         basis: BlockBasis,
         task: Task,
         context: StepContext,
-        step_index: int,
+        schedule: Schedule,
         previous: "Reference | None",
         rng: np.random.Generator,
     ) -> None:
         self._basis = basis
         self.context: StepContext = context
-        self.step_index: int = step_index
         self.parameters: FloatArray = self._reconstruct_version(context.parent_version)
-        # Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue.
-        self._damping = config.damping + _INITIAL_DAMPING / (1 + step_index / _DAMPING_DECAY_STEPS)
+        self._damping = schedule.get_damping(config)
         self.episode_length: float = previous.episode_length if previous else float(task.horizon)
         fisher_weight = 1.0
         if previous and previous.context.block_index == context.block_index:
-            outputs = previous.states.compute_outputs(self.parameters)
-            divergence = previous.states.compute_divergence(previous.states.outputs, outputs)
+            divergence = previous.states.estimate_divergence(self.parameters)
             fisher_weight = min(max(divergence / _OBSOLETE_DIVERGENCE, _MIN_FISHER_WEIGHT), 1)
         batches = []
         for _ in range(round(_MAX_STATE_BATCHES * fisher_weight)):
@@ -82,13 +80,19 @@ class Reference:
         self.gradient_scale: float = (self.episode_length * config.episodes_per_gradient) ** 0.5
         """A whitened gradient over its mean normalized advantage: the square root of its step count."""
         self._base_outputs: dict[int, FloatArray] = {0: self.states.outputs}
+        self._base_divergences: dict[int, float] = {0: 0.0}
 
     def create_metric(self, fisher: FloatArray) -> Metric:
-        """Damp a `fisher` of low rank more, or a step would be mostly encoding noise in its null space."""
+        """Raise the damping if `fisher` is small or has a low rank.
+
+        A small one, as of discrete actions, asks for changes of the coefficients that are far from linear. In
+        the null space of one of low rank, a step is only encoding noise.
+        """
         noise = get_relative_noise(self._basis.spec)
-        metric = Metric(fisher, self._damping, noise)
+        damping = self._damping * _MIN_TRACE / float(np.clip(fisher.trace(), 1e-6, _MIN_TRACE))
+        metric = Metric(fisher, damping, noise)
         min_damping = noise * len(fisher) / (_MAX_NOISE_RATIO * metric.effective_rank)
-        return metric if min_damping <= self._damping else Metric(fisher, min_damping, noise)
+        return metric if min_damping <= damping else Metric(fisher, min_damping, noise)
 
     def get_base_outputs(self, lag: int) -> FloatArray:
         """Return the outputs on `states` of the version `lag` before the parent."""
@@ -97,8 +101,15 @@ class Reference:
             self._base_outputs[lag] = self.states.compute_outputs(parameters)
         return self._base_outputs[lag]
 
+    def get_base_divergence(self, lag: int) -> float:
+        """Return an estimate of the divergence between the parent and the version `lag` before it."""
+        if lag not in self._base_divergences:
+            parameters = self._reconstruct_version(self.context.parent_version - lag)
+            self._base_divergences[lag] = self.states.estimate_divergence(parameters)
+        return self._base_divergences[lag]
+
     def compute_displacement(self, lag: int) -> FloatArray:
-        """Return the Fisher matrix times the change of the coefficients over the last `lag` versions."""
+        """Return the metric times the change of the coefficients over the last `lag` versions."""
         context, states = self.context, self.states
         parent = context.history.get_coefficients(context.parent_version)
         deltas = parent.compute_deltas_from(context.history.get_coefficients(context.parent_version - lag))
@@ -106,7 +117,7 @@ class Reference:
         for block_index, delta in deltas.items():
             values = delta.astype(np.float32) * self._basis.spec.lattice_step
             if block_index == context.block_index:
-                displacement += self.metric.fisher @ values
+                displacement += self.metric.fisher @ values + self.metric.ridge * values
             else:
                 shifts = states.get_fisher_factors(block_index) @ values
                 displacement += shifts @ states.get_fisher_factors(context.block_index)

@@ -7,6 +7,8 @@ from fleetgrad.learning.metric import Metric, update_covariance
 
 MAX_NORM_RATIO = 2.0
 """Above this result of `compute_norm_ratio`, the simulator does not cover the fleet's states."""
+MIN_ROW_COUNT = 20
+"""With fewer rows the filters miss colluders, who would then choose the repaired metric."""
 _MAX_SAMPLE_COUNT = 128
 
 

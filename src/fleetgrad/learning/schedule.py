@@ -4,25 +4,24 @@ import math
 import struct
 from typing import NamedTuple
 
-import numpy as np
-
-from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.learning.metric import Metric
-from fleetgrad.learning.reference import Reference
 
+SHORT_LAG = 4
+"""A delay of this many versions cannot destabilize training."""
+_INITIAL_DAMPING = 4.0
+_DAMPING_DECAY_STEPS = 3
+_LAG_PER_STEP = 4
 _REVERSAL_COSINE = -0.5
 _REVERSAL_FACTOR = 1.5
 _AGREEMENT_COSINE = 0.1
 _AGREEMENT_RATE = 1.2
 _INITIAL_MULTIPLIER = 4.0
 _MAX_MULTIPLIER = 5.0
+_LAGGED_MULTIPLIER_DECAY = 0.9
 _CURVATURE_WEIGHT = 0.3
-_UNMEASURED_WEIGHT = 0.05
-"""A step that is too short for a measurement counts as a curvature of zero, with this weight."""
 
 _FORMAT_VERSION = 3
-_FORMATS = {2: struct.Struct("<BIf8s"), _FORMAT_VERSION: struct.Struct("<BIfff8s")}
+_FORMATS = {2: struct.Struct("<BIf8s"), _FORMAT_VERSION: struct.Struct("<BIffff8s")}
 """The format version, the fields of `Schedule` that it has, and a key of the caller's."""
 
 
@@ -33,6 +32,13 @@ class Schedule(NamedTuple):
     multiplier: float = 1.0
     curvature: float = 0.0
     """The recent peak of the results of `curvature.shorten_overshooting_step`."""
+    repeated_steps: float = 0.0
+    """The part of `step_index` that only repeated earlier gradients' information, because of a long lag."""
+
+    def get_damping(self, config: LearningConfig) -> float:
+        """Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue."""
+        effective_steps = self.step_index - self.repeated_steps
+        return config.damping + _INITIAL_DAMPING / (1 + effective_steps / _DAMPING_DECAY_STEPS)
 
     def get_step_size(self, config: LearningConfig, lag: int) -> float:
         """Return the scheduled size, or less if the curvature needs it.
@@ -46,38 +52,26 @@ class Schedule(NamedTuple):
     def advance_step(self, config: LearningConfig, cosine: float | None, lag: int) -> "Schedule":
         """Decay harmonically, and faster while the policy oscillates (Kesten, 1958).
 
-        The multiplier grows while `cosine`, from `compute_agreement`, shows that steps were too short.
+        The multiplier grows while the aggregate has a positive `cosine` with an earlier step.
         """
         divisor, multiplier = self.divisor, self.multiplier
-        if cosine is not None:
+        if lag > SHORT_LAG:
+            multiplier *= _LAGGED_MULTIPLIER_DECAY
+        elif cosine is not None:
             multiplier *= math.exp(_AGREEMENT_RATE * (cosine - _AGREEMENT_COSINE) / (1 + lag))
-            if cosine < _REVERSAL_COSINE:
-                divisor *= _REVERSAL_FACTOR ** (1 / (1 + lag) ** 0.5)
+        if cosine is not None and cosine < _REVERSAL_COSINE:
+            divisor *= _REVERSAL_FACTOR ** (1 / (1 + lag) ** 0.5)
         return self._replace(
             step_index=self.step_index + 1,
             divisor=min(divisor + 1 / config.step_decay_versions, 1 / config.min_step_fraction),
             multiplier=min(max(multiplier, 1), _MAX_MULTIPLIER),
+            repeated_steps=self.repeated_steps + 1 - _LAG_PER_STEP / max(lag, _LAG_PER_STEP),
         )
 
-    def record_curvature(self, measured: float | None, lag: int) -> "Schedule":
+    def record_curvature(self, curvature: float, lag: int) -> "Schedule":
         """Rise at once. Fall slowly at a long `lag`, because gradients of older versions still need it."""
-        weight = (_UNMEASURED_WEIGHT if measured is None else _CURVATURE_WEIGHT) / (1 + lag)
-        curvature = measured or 0.0
+        weight = _CURVATURE_WEIGHT / (1 + lag) ** 1.5
         return self._replace(curvature=max(curvature, self.curvature + weight * (curvature - self.curvature)))
-
-
-def compute_agreement(reference: Reference, metric: Metric, aggregate: FloatArray, lag: int) -> float | None:
-    """Return the cosine of the whitened `aggregate` and an earlier step, or None if that step does not exist.
-
-    With gradients that are `lag` versions old, an oscillation has a half period of 2 lag + 1 versions, so
-    `aggregate` reverses the step of that age. Noise is nearly orthogonal to it.
-    """
-    half_period = 2 * lag + 1
-    if half_period > reference.step_index:
-        return None
-    before, after = (reference.compute_displacement(age) for age in (half_period, half_period - 1))
-    step = metric.whiten_gradients(before - after)
-    return float(aggregate @ step) / max(float(np.linalg.norm(aggregate) * np.linalg.norm(step)), 1e-30)
 
 
 def encode_optimizer_state(schedule: Schedule, key: bytes) -> bytes:

@@ -5,11 +5,11 @@ from collections.abc import Callable
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.schedule import SHORT_LAG
 
-SHORT_LAG = 4
-"""A short delay cannot destabilize training, so the control variate has half its strength at this lag."""
-_MIN_CURVATURE = 0.05
+_MIN_CURVATURE = 0.03
 """Any delay is stable if the assumed curvature is at least half of the true one."""
 _TRUSTED_DIVERGENCE = 0.03
 
@@ -19,12 +19,11 @@ def correct_staleness(
 ) -> tuple[FloatArray, FloatArray]:
     """Return `gradients` plus a control variate for the change since each one's base, and a weight per row.
 
-    The control variate takes the objective's Hessian to be the Fisher matrix times minus `curvature`.
+    The control variate takes the objective's Hessian to be the metric times minus `curvature`.
     """
-    states = reference.states
 
     def compute_distance(lag: int) -> float:
-        return float(np.sqrt(states.compute_divergence(reference.get_base_outputs(lag), states.outputs)))
+        return float(np.sqrt(reference.get_base_divergence(lag)))
 
     strengths = max(curvature, _MIN_CURVATURE) * reference.gradient_scale * lags / (lags + SHORT_LAG)
     corrected = interpolate_by_lag(reference.compute_displacement, lags)
@@ -55,3 +54,15 @@ def compute_relevance_weights(divergences: FloatArray) -> FloatArray:
     ratios = (_TRUSTED_DIVERGENCE + np.median(divergences)) / (_TRUSTED_DIVERGENCE + divergences)
     weights: FloatArray = np.minimum(ratios, 1) ** 2
     return weights
+
+
+def compute_step_cosine(reference: Reference, metric: Metric, aggregate: FloatArray, lag: int) -> float:
+    """Return the cosine of the whitened `aggregate` and an earlier step.
+
+    With gradients that are `lag` versions old, an oscillation has a half period of 2 lag + 1 versions, so
+    `aggregate` reverses the step of that age. Noise is nearly orthogonal to it.
+    """
+    half_period = 2 * lag + 1
+    before, after = (reference.compute_displacement(age) for age in (half_period, half_period - 1))
+    step = metric.whiten_gradients(before - after)
+    return float(aggregate @ step) / max(float(np.linalg.norm(aggregate) * np.linalg.norm(step)), 1e-30)

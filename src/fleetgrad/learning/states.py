@@ -9,6 +9,8 @@ from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import backpropagate, compute_outputs, split_layers
 
+_ESTIMATE_STATE_COUNT = 256
+
 
 class ReferenceStates:
     """About `state_count` simulator states under the reference policy, from independent episodes."""
@@ -49,6 +51,12 @@ class ReferenceStates:
     def compute_outputs(self, parameters: FloatArray) -> FloatArray:
         """Return another policy's outputs on these states."""
         return compute_outputs(self._basis.spec, parameters, self._activations[0])
+
+    def estimate_divergence(self, parameters: FloatArray) -> float:
+        """Return another policy's divergence on a random subset of the states: enough to choose a weight."""
+        subset = slice(_ESTIMATE_STATE_COUNT)
+        outputs = compute_outputs(self._basis.spec, parameters, self._activations[0][subset])
+        return self.compute_divergence(outputs, self.outputs[subset])
 
     def compute_divergence(self, base_outputs: FloatArray, outputs: FloatArray) -> float:
         return abs(float(self._head.compute_divergences(base_outputs, outputs).mean()))  # may round below 0
