@@ -16,7 +16,9 @@ device could forge its source address and aim that at a victim. A handshake cost
 Chosen: the cookie, with padding as the agent's answer when its address changes on every exchange. The cookie
 covers the host but not the port, so NAT rebinding is free, and it expires after one to two days.
 
-First contact is not padded. A padded request buys one part, which is not a whole policy after the first block
+First contact is padded only to 134 bytes, the size of a reply with an empty update. Without that, every agent of a new
+cluster paid the cookie's round trip to learn that the policy is version 0. In the simulator the first version came after 3
+rounds instead of 6 with mixed delays, and after 46 instead of 79 with delays of 300 to 600 s. A fully padded request buys one part, which is not a whole policy after the first block
 rotation, while the probes of an agent that does not know its round-trip time would each cost 2.5 KB. In a live run
 with 3,330 new agents there were 2.7 such refusals per agent, of 54 bytes each.
 
@@ -25,6 +27,13 @@ with 3,330 new agents there were 2.7 such refusals per agent, of 54 bytes each.
 One reply per request looked cleaner. But on a 600 s link 40% of updates span a rotation and need two datagrams,
 and a second round trip makes the gradient stale. Fragmenting in the transport loses all for one lost datagram. Each
 part is therefore a self-contained reply, which also makes a catch-up resumable.
+
+## The source address of a reply
+
+A replica listens on all interfaces, and the kernel chose each reply's source by the route back. On a host with several
+addresses that can be another one than the request reached, and the agent, like a NAT, drops such a reply. A request from
+127.0.0.1 to 127.0.0.2 showed it, on `0.0.0.0` and on `::`. The worker now reads each request's destination (`IP_PKTINFO`)
+and sends from it. One socket per address would have needed a list of addresses that follows the interfaces.
 
 ## Replays
 

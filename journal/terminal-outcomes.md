@@ -36,6 +36,22 @@ after `revoked`. The independent fault simulation hit it in 4 of its schedules (
 The gateway now resolves the session again when it answers, which also drops a request sealed with a key that
 was replaced in between.
 
+## Sequence numbers that a misused key has taken
+
+Recovery continued after the highest decided number. One submission under 2^32 - 1 therefore disabled a name for ever, even with
+a new key, and an honest device whose key was copied followed the number up by itself. Options:
+
+- **Refuse a large jump.** The protocol allows gaps, a restore from backup creates honest ones, and names that are already
+  exhausted would stay so.
+- **Start anew with each key.** The key of at-most-once application would change, and with it the manifests.
+- **Report a number that free ones follow.** Chosen. Nothing needs the numbers to rise: safety rests on each being decided once.
+  The gateway walks down from the top to the first run of 2^20 free numbers, which for an honest device is its first step. Agents of
+  release 0.1.0 recover too, unless their own saved number is exhausted.
+
+The test of this found the same fault in the request counter: the gateway forgets it with the old key, but the device had adopted
+the misused value and ran out again. A saved counter above 2^31 now starts from 1. It also found that an agent with an exhausted
+counter retried without backoff, and that its lost probes reserved 278,000 bytes, which a restart then counted as used.
+
 ## Restores
 
 An epoch counter in the version number fails when one backup is restored twice: both restores pick the same
