@@ -1,5 +1,6 @@
 """Variance-reduced corrective steps from the reference policy (SVRG, as in FedPG-BR)."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -8,6 +9,16 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.metric import Metric
 
 _MAX_NOISE_RATIO = 2.0
+_MIN_SIGNAL_RATIO = 1.25
+_SIMULATOR_ERROR = 0.1
+"""The error of the simulator's term, as a fraction of a row's norm."""
+
+
+def has_correctable_signal(mean_norm: float, sampling_error: float, row_norm: float) -> bool:
+    """Return True if the mean row is significant, and its true part exceeds the simulator's error."""
+    return mean_norm > max(
+        _MIN_SIGNAL_RATIO * sampling_error, math.hypot(sampling_error, _SIMULATOR_ERROR * row_norm)
+    )
 
 
 def shrink_difference(estimates: FloatArray, shift: FloatArray) -> FloatArray:

@@ -1,7 +1,6 @@
 """The default learning step. docs/algorithm.md derives each stage."""
 
 import hashlib
-import math
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -11,18 +10,12 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.concentration import compute_row_norms
-from fleetgrad.learning.corrective import take_corrective_steps
+from fleetgrad.learning.corrective import has_correctable_signal, take_corrective_steps
 from fleetgrad.learning.curvature import shorten_overshooting_step
 from fleetgrad.learning.defence import Defence, NoDefence, RoundRecord
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.repair import (
-    MAX_NORM_RATIO,
-    MIN_ROW_COUNT,
-    compute_norm_ratio,
-    update_fleet_covariance,
-)
+from fleetgrad.learning.repair import aggregate_with_repair
 from fleetgrad.learning.schedule import (
     SHORT_LAG,
     Schedule,
@@ -36,11 +29,6 @@ from fleetgrad.policy.basis import BlockBasis
 
 MAX_BLOCK_SIZE = 8192
 """The metric is a dense matrix over the active block."""
-_MIN_SIGNAL_RATIO = 1.25
-"""Corrective steps need a mean gradient of this norm, relative to its sampling error."""
-_SIMULATOR_ERROR = 0.1
-"""They also need its true part to exceed this fraction of a row's norm: the error of the simulator's term."""
-
 _PREPARED_LAG = 32
 _MAX_UNCOMMITTED_STEPS = 2
 _NON_FINITE_REASON = "simulator fault: the learner's own simulator returned a non-finite observation"
@@ -90,31 +78,26 @@ class NaturalGradientLearner:
         median_lag = int(np.median(lags))
         gradients, weights = self._treat_staleness(reference, batch.gradients, lags)
 
-        metric, covariance = reference.metric, self._memory.fleet_covariance
-        rows = metric.whiten_gradients(gradients)
-        simulator_norms = norms = compute_row_norms(rows)
-        norm_ratio = compute_norm_ratio(metric, batch.gradients, rows)
         rng = np.random.default_rng([self._seed, context.parent_version, 1])
-        if config.metric_repair and norm_ratio > MAX_NORM_RATIO and len(rows) >= MIN_ROW_COUNT:
-            if covariance is None:
-                accepted = self._defence.aggregate_rows(
-                    batch, rows, weights, metric.expected_norm, rng
-                ).accepted
-                covariance = update_fleet_covariance(None, batch.gradients, norms, accepted)
-            if covariance is not None:
-                metric = reference.create_metric(metric.fisher + covariance)
-                rows = metric.whiten_gradients(gradients)
-                norms = compute_row_norms(rows)
-        is_repaired = metric is not reference.metric
-
-        aggregate = self._defence.aggregate_rows(batch, rows, weights, metric.expected_norm, rng)
-        row_norm = max(float(np.median(norms)), metric.expected_norm / MAX_NORM_RATIO)
-        sampling_error = row_norm * float(np.linalg.norm(weights) / weights.sum())
-        mean_norm = float(np.linalg.norm(aggregate.plain_mean))
-        min_norm = max(
-            _MIN_SIGNAL_RATIO * sampling_error, math.hypot(sampling_error, _SIMULATOR_ERROR * row_norm)
+        filtered = aggregate_with_repair(
+            reference,
+            batch.gradients,
+            gradients,
+            self._memory.fleet_covariance,
+            lambda rows, expected_norm: self._defence.aggregate_rows(
+                batch, rows, weights, expected_norm, rng
+            ),
+            may_repair=config.metric_repair,
         )
-        is_correctable = mean_norm > min_norm and not is_repaired and median_lag <= SHORT_LAG
+        metric, aggregate = filtered.metric, filtered.aggregate
+
+        sampling_error = filtered.row_norm * float(np.linalg.norm(weights) / weights.sum())
+        mean_norm = float(np.linalg.norm(aggregate.plain_mean))
+        is_correctable = (
+            has_correctable_signal(mean_norm, sampling_error, filtered.row_norm)
+            and metric is reference.metric
+            and median_lag <= SHORT_LAG
+        )
         step_size = self._schedule.get_step_size(config, median_lag)
         values, step_count = take_corrective_steps(
             aggregate.mean,
@@ -131,21 +114,16 @@ class NaturalGradientLearner:
             step = region.limit_step(values)
             step, curvature = shorten_overshooting_step(reference, region, metric, aggregate.mean, step)
 
-        if is_repaired:
-            covariance = update_fleet_covariance(
-                covariance, batch.gradients, simulator_norms, aggregate.accepted
-            )
         cosine = None
         if 2 * median_lag < self._schedule.step_index:
             cosine = compute_step_cosine(reference, metric, aggregate.mean, median_lag)
-        schedule = self._schedule.advance_step(config, cosine, median_lag).record_curvature(
-            curvature, median_lag
-        )
-        memory = _Memory(step.rounding_error, covariance, aggregate.residuals)
-        state = self._store_memory(schedule, memory, step.delta.tobytes() + norms.tobytes())
+        schedule = self._schedule.advance_step(config, cosine, median_lag)
+        schedule = schedule.record_curvature(curvature, median_lag)
+        memory = _Memory(step.rounding_error, filtered.covariance, aggregate.residuals)
+        state = self._store_memory(schedule, memory, step.delta.tobytes() + filtered.norms.tobytes())
         diagnostics = {
-            "norm_ratio": norm_ratio,
-            "metric_repaired": float(is_repaired),
+            "norm_ratio": filtered.norm_ratio,
+            "metric_repaired": float(metric is not reference.metric),
             **aggregate.diagnostics,
             "signal_ratio": mean_norm / sampling_error,
             "corrective_steps": float(step_count),
