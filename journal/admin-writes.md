@@ -47,6 +47,15 @@ compares that with libsodium. Eight threads write provisioning files in 1.0 to 1
 The cost is the first run: 111 s for a week, against 4 s for an increment and 14 s for a restore. We guessed that
 SQLite's 32 MB cache was the bottleneck. With 256 MB it took 102 s, which is noise here, so that was reverted.
 
+That is 1.6 hours per year of history, so the first run now copies a file after all. Two objections no longer held:
+the archiver streams its live file without a second copy, and the client verifies the file before it keeps it. Later
+runs still apply entries. On the same week, alternately and once each, the first run took 66 s before and 6.5 s after;
+nearly all of the rest is the verification. A million devices and no history got slower, 12.5 s to 20 s, because
+their rows are now verified too. The first run can no longer be resumed.
+
+`cluster` and `backup` imported SciPy and aiohttp for every command. With imports inside the commands, `cluster status`
+fell from 1.9 s to 0.7 s, an increment of a backup from 1.6 s to 0.6 s, and `cluster --help` from 1.3 s of CPU time to 0.2 s.
+
 The backup includes the server key. Keeping it out would be tidier, but a backup without it restores a cluster that
 no device can talk to, and an administrator can already steer the policy by enrolling devices.
 

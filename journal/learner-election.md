@@ -27,3 +27,20 @@ learning step on the event loop cannot delay heartbeats.
 
 **A leader that cannot commit.** A learner builds on its own archive. If its archiver is paused or its disk is full,
 it would keep renewing and never commit. So a replica takes part only while its archive was current within 3 s.
+
+## The hang at shutdown
+
+One test run hung while leaving the election. The first fix guessed that a cancellation was lost, and made the archive
+monitor test the stop flag too.
+
+- 360 stops at random times, with a frozen archiver or etcd and an interpreter that was stalled for 0.4 s of every
+  0.7 s, never hung. They froze the peer before the first request, so each request timed out in its TLS handshake.
+- aiohttp enters its timer twice while it waits for a response's headers. If the timer and a cancellation fire in one
+  iteration of the event loop, the inner context passes the cancellation on, and the outer one converts it into
+  `TimeoutError`. The monitor took that for a slow archiver and continued. A process that gets no CPU time for a
+  second makes the coincidence likely.
+- With an open connection and one stall across the timeout, the old code hung in 3 of 3 runs.
+
+So the guess was right, and the fix too narrow: the supervisor's loop is cancelled in the same way at SIGTERM. Requests
+now use `asyncio.timeout`, and the extra test of the flag is gone. `tests/cluster/test_cancellation.py` failed 3 of 3
+times before that change.
