@@ -11,7 +11,7 @@ import math
 import tempfile
 import time
 from concurrent.futures import Executor, ThreadPoolExecutor
-from itertools import chain, count, pairwise
+from itertools import chain, count
 from pathlib import Path
 
 import numpy as np
@@ -42,10 +42,10 @@ from fleetgrad.simulation.virtual_worker import JobBatch, RoutedJob, VirtualWork
 from fleetgrad.simulation.workers import CONTEXT, WorkerPool
 from fleetgrad.storage.archive import Archive
 
-_EPISODES_PER_BATCH = 128
-"""Larger batches share more of the environment's overhead, and smaller ones balance more workers."""
-_BATCHES_PER_WAVE = 30
-"""One for each worker of a large machine. The batches of a last, incomplete wave have half the size."""
+_EPISODES_PER_DUE_BATCH = 64
+"""The round waits for its slowest batch, so these are small."""
+_EPISODES_PER_EARLY_BATCH = 128
+"""A larger batch shares more of the environment's overhead."""
 _CORES_PER_RESERVED_CORE = 16
 """The learning step is on the critical path of a large machine, so it should not wait for a core."""
 _ONLINE_AGENTS_PER_SHARD = 50
@@ -58,18 +58,6 @@ def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisionin
     labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
     enrolment = Enrolment(provisioning.create_devices(member_indexes, labels))
     archive.append_entries([create_entry(archive.state, enrolment, 0.0)])
-
-
-def _split_jobs(jobs: list[RoutedJob], episodes_per_job: int) -> list[list[RoutedJob]]:
-    """Split `jobs` into batches, without regard to the number of workers."""
-    batch_size = math.ceil(_EPISODES_PER_BATCH / episodes_per_job)
-    wave_size = _BATCHES_PER_WAVE * batch_size
-    tail_start = max(len(jobs) // wave_size, 1) * wave_size
-    starts = [
-        *range(0, min(tail_start, len(jobs)), batch_size),
-        *range(tail_start, len(jobs), math.ceil(batch_size / 2)),
-    ]
-    return [jobs[start:stop] for start, stop in pairwise([*starts, len(jobs)])]
 
 
 class _Fleet:
@@ -108,12 +96,10 @@ class _Fleet:
         adversary_jobs: list[RoutedJob] = []
         while True:
             jobs, self._new_jobs = self._new_jobs, []
-            due_batches = self._create_batches(
-                [routed for routed in jobs if routed.request_time <= close_time]
-            )
-            early_batches = self._create_batches(
-                [routed for routed in jobs if routed.request_time > close_time]
-            )
+            due_jobs = [routed for routed in jobs if routed.request_time <= close_time]
+            early_jobs = [routed for routed in jobs if routed.request_time > close_time]
+            due_batches = self._create_batches(due_jobs, _EPISODES_PER_DUE_BATCH)
+            early_batches = self._create_batches(early_jobs, _EPISODES_PER_EARLY_BATCH)
             self._pool.start_call("compute_batches", due_batches, early_batches)
             honest_jobs: list[RoutedJob] = []
             for routed in chain(*self._pool.wait_for_results()):
@@ -123,11 +109,14 @@ class _Fleet:
             if not self._new_jobs:
                 return candidates, adversary_jobs
 
-    def _create_batches(self, jobs: list[RoutedJob]) -> list[JobBatch]:
+    def _create_batches(self, jobs: list[RoutedJob], episode_count: int) -> list[JobBatch]:
         """Keep equal versions together, whichever worker's members the jobs belong to."""
         jobs.sort(key=lambda routed: (routed.job.base_version, routed.job.member_index))
-        episodes_per_job = self._trainer.scenario.learning.episodes_per_gradient
-        return [JobBatch(next(self._batch_numbers), part) for part in _split_jobs(jobs, episodes_per_job)]
+        size = math.ceil(episode_count / self._trainer.scenario.learning.episodes_per_gradient)
+        return [
+            JobBatch(next(self._batch_numbers), jobs[start : start + size])
+            for start in range(0, len(jobs), size)
+        ]
 
     def _submit_jobs(self, jobs: list[RoutedJob]) -> list[Candidate]:
         shares: list[list[RoutedJob]] = [[] for _ in range(self._pool.worker_count)]
