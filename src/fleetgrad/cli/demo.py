@@ -20,7 +20,8 @@ application = create_application()
 def run_demo_command(
     seconds: Annotated[float, typer.Option(min=10, help="Wall-clock seconds of training.")] = 200.0,
     output_directory: Annotated[
-        Path, typer.Option(file_okay=False, help="Gets the plot, the report and the policy.")
+        Path,
+        typer.Option(callback=runs.create_output_directory, help="Gets the plot, the report and the policy."),
     ] = Path("output/demo"),
     as_json: JsonOption = False,
 ) -> None:

@@ -12,9 +12,21 @@ from rich.console import Console
 
 from fleetgrad.cli.output import print_result
 from fleetgrad.config.scenario import Scenario, load_scenario
+from fleetgrad.errors import InputError
 
 if TYPE_CHECKING:  # `--help` does not wait for the simulator's imports
     from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
+
+
+def create_output_directory(path: Path | None) -> Path | None:
+    """An option's callback, so that an unusable directory is refused before the run instead of after it."""
+    if path is not None:
+        try:
+            path.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise InputError(f"cannot create output_directory={path}: {error}") from error
+    return path
+
 
 ScenarioArgument = Annotated[Path, typer.Argument(metavar="SCENARIO", help="A scenario file (TOML).")]
 AttackOption = Annotated[str | None, typer.Option(help="A built-in attack, an import path, or none.")]
@@ -28,7 +40,10 @@ WorkersOption = Annotated[
     int | None, typer.Option("--workers", min=1, help="Processes. Default: one per core.")
 ]
 OutputDirectoryOption = Annotated[
-    Path | None, typer.Option(file_okay=False, help="Saves the report, a plot and the final policy here.")
+    Path | None,
+    typer.Option(
+        callback=create_output_directory, help="Saves the report, a plot and the final policy here."
+    ),
 ]
 
 
@@ -75,10 +90,6 @@ def show_progress(scenario: Scenario, console: Console | None = None) -> Iterato
 
 
 def print_run_result(result: "RunResult", output_directory: Path | None, as_json: bool) -> None:
-    if output_directory is not None:
-        from fleetgrad.simulation.outputs import save_outputs  # Matplotlib is slow to import
-
-        save_outputs(result, output_directory)
     document = msgspec.to_builtins(result.report)
     if not as_json:
         del document["curve"], document["mean_diagnostics"]
@@ -93,3 +104,7 @@ def print_run_result(result: "RunResult", output_directory: Path | None, as_json
             for group in result.report.groups
         ]
     print_result(document, as_json)
+    if output_directory is not None:
+        from fleetgrad.simulation.outputs import save_outputs  # Matplotlib is slow to import
+
+        save_outputs(result, output_directory)
