@@ -39,11 +39,32 @@ A wrong guess: a per-submission backoff should be enough for a path that loses o
 reset the link's backoff. It was not (101,900 bytes an hour), since every new gradient started a backoff of its own. No new
 gradient is now requested while one has gone unanswered five times.
 
+## Duplicates
+
+The last 5% of the budget was left for duplicated datagrams. At 10,000 bytes that is less than one of them, and one of 20,000 simulated agents used
+10,052. No reservation covers arbitrary duplication, so the guarantee now names its limit: a request reserves two copies of its largest reply and of
+the refusal that its own duplicate would draw, and a reply stays reserved once more for a timeout after it has arrived.
+
+Gradients applied per hour, of 5 slots, with 8 agents for 8 hours, 2% loss and 0.5% duplicates, at 0.5 s / 600 s:
+
+| Design | 10,000 bytes | 20,000 | 30,000 |
+|---|---|---|---|
+| 5% left free | 3.9 / 0.4 | 5.0 / 2.2 | 5.0 / 4.6 |
+| Two copies, the second reserved for 25 minutes | 2.8 / 0.2 | 5.0 / 1.5 | 5.0 / 3.8 |
+| Two copies, the second reserved for a timeout | 3.5 / 0.2 | 5.0 / 1.5 | 5.0 / 3.8 |
+| The same, and a fetch asks for two parts whenever five fit (chosen) | 3.8 / 0.9 | 5.0 / 3.1 | 5.0 / 4.6 |
+
+The loss on slow links came from fetches of one part: an update across a rotation has two, and was stale after a second round trip. Changing the share that
+one fetch may reserve (0.14 to 0.45) helped one budget at the cost of another.
+
+With every datagram delivered twice, the worst hour at 5,000 and 10,000 bytes was 7,403 and 12,088, and is now 4,611 and 9,814. Two costs remain: a 200 s link
+at 10,000 bytes has 2.7 gradients an hour instead of 3.4, and a full catch-up on a 600 s link takes 2.8 to 3.2 hours instead of 2.7 to 3.1.
+
 ## Catch-up
 
 With all 512 blocks changed, the update is 304,000 bytes. Loss is 2%.
 
-| Link and budget | First version | Now | Bytes now | Worst hour now |
+| Link and budget | First version | Before the reserve for duplicates | Bytes | Worst hour |
 |---|---|---|---|---|
 | 0.5 s, 300,000 | 70 min | 67 min | 359,000 | 267,000 |
 | 600 s, 300,000 | 3.5 h | 2.7 h | 413,000 | 210,000 |

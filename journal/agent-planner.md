@@ -88,6 +88,32 @@ Considered for the cookie's round trip, and not built:
 - **Several padded fetches for a predicted version.** It would install a version that was never confirmed as the head.
 - **Trust any authenticated request.** A compromised device could then use a gateway as an amplifier.
 
+### After long absences
+
+That estimate misses the catch-up. With Murrow's absences (11.3 hours on average), the default policy and windows of 24 rounds, about a
+third of the updates exceed the 8 parts of one request. Such a session took four round trips: the cookie, the first parts, the rest,
+and a fresh version, since the downloaded one was too old for a gradient by then. The agent now asks for the fresh version, against the
+download's target, as soon as the last parts are requested, and holds that reply if it comes first.
+
+The table has 40 agents, 2% loss and 416 online hours per row, on another seed than the change was developed on. "After" includes the other
+changes of the agent since release 0.1.0. On the development seed, this change alone took the third row from 0.57 to 0.60.
+
+| One-way delay, s | Session begins with | Before | After |
+|---|---|---|---|
+| 200 | A new address | 0.84 | 0.84 |
+| 200 | The same address | 0.89 | 0.89 |
+| 600 | A new address | 0.56 | 0.59 |
+| 600 | A new address and a restart | 0.55 | 0.58 |
+| 600 | The same address | 0.67 | 0.72 |
+
+So the cookie costs 0.13 at 600 s and 0.05 at 200 s. Two more ways to save its round trip keep the amplification at 1. They were not built:
+
+- **Credit for padding**, as in QUIC: eight padded requests pay for eight parts. The agent knows neither that its address has changed nor the
+  update's size, so every slow session would pay 10 KB, an average hour's traffic. Gateways would need state per unvalidated address, and a rule against
+  answering all eight.
+- **A chain of padded one-part fetches** from rotation to rotation, whose last link reaches the head. It needs no change of the protocol, but it needs the
+  time offline, which a restart loses. It more than doubles the catch-up's bytes, and at 2% loss a third of the chains of 11 links have a gap.
+
 ## Outcomes on a slow link
 
 The first agent asked for an outcome only after the submission's own reply had come back, so an outcome took two round trips,
