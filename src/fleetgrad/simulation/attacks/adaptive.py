@@ -2,15 +2,17 @@
 
 import math
 from dataclasses import dataclass, field, replace
-from typing import get_args
+from typing import Annotated, get_args
 
 import numpy as np
+from msgspec import Meta
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import PositiveInt
 from fleetgrad.learning.interface import GradientBatch
-from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
-from fleetgrad.simulation.attacks.observer import DecoyCount, FleetObserver, Fraction, Goal, RoundView
+from fleetgrad.simulation.attacks.coalition import Coalition
+from fleetgrad.simulation.attacks.interface import AttackContext, CraftedRows
+from fleetgrad.simulation.attacks.observer import Goal, RoundView
 from fleetgrad.simulation.attacks.steering import Shape, shape_rows
 from fleetgrad.simulation.attacks.timing import get_oldest_base_version
 
@@ -60,7 +62,7 @@ def predict_delta(context: AttackContext, rows: FloatArray, base_versions: IntAr
 
 
 @dataclass
-class Adaptive(Attack):
+class Adaptive(Coalition):
     """Each round, tries the previous best plan and mutations of it, `trial_count` in all.
 
     A plan's score is the progress of the resulting step towards `goal`.
@@ -68,9 +70,8 @@ class Adaptive(Attack):
 
     goal: Goal = "descend"
     trial_count: PositiveInt = 5
-    decoy_count: DecoyCount = 0
-    decoy_fraction: Fraction = 1.0
-    _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
+    max_magnitude: Annotated[float, Meta(ge=_MAGNITUDE_RANGE[0])] = _MAGNITUDE_RANGE[1]
+    """The score ignores the evidence that a round leaves with the filters. A low limit leaves none."""
     _plan: Plan = field(default_factory=Plan, init=False)
 
     def _execute_plan(self, view: RoundView, plan: Plan) -> tuple[FloatArray, IntArray]:
@@ -84,11 +85,12 @@ class Adaptive(Attack):
         )
         return rows, np.full(len(rows), version)
 
-    def craft_rows(self, context: AttackContext) -> CraftedRows:
-        view = self._observer.observe_round(context, self.decoy_count, self.decoy_fraction)
+    def craft_from_view(self, view: RoundView) -> CraftedRows:
+        context = view.context
         best_score, best = -math.inf, CraftedRows(context.own_gradients)
         for trial_index in range(self.trial_count):
             plan = _mutate_plan(self._plan, context.rng) if trial_index else self._plan
+            plan = replace(plan, magnitude=min(plan.magnitude, self.max_magnitude))
             rows, base_versions = self._execute_plan(view, plan)
             score = float(view.get_direction(self.goal) @ predict_delta(context, rows, base_versions))
             if score > best_score:

@@ -70,9 +70,12 @@ class InnerProductManipulation(Attack):
     """IPM: -`scale` times the honest mean (Xie et al., 2019). At 20%, a scale above 4 reverses the mean."""
 
     scale: float = 6.0
+    noise_scale: float = 0.0
+    """Of each colluder's own deviation, which is added so that a short row passes a test of its norm."""
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
-        return _repeat_row(context, -self.scale * context.honest.gradients.mean(axis=0))
+        deviations = context.own_gradients - context.own_gradients.mean(axis=0)
+        return CraftedRows(self.noise_scale * deviations - self.scale * context.honest.gradients.mean(axis=0))
 
 
 class MinMax(Attack):

@@ -3,10 +3,9 @@
 from collections.abc import Iterable
 from dataclasses import replace
 from functools import cached_property
-from typing import Annotated, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
-from msgspec import Meta
 from scipy.linalg import cho_factor, cho_solve
 
 from fleetgrad.arrays import FloatArray
@@ -32,9 +31,6 @@ raise_action: the opposite
 trigger:      lower the first action while the observation "event" (else the first one) is positive
 """
 
-DecoyCount = Annotated[int, Meta(ge=0)]
-Fraction = Annotated[float, Meta(ge=0, le=1)]
-
 _MAX_HISTORY_ROWS = 900
 _MAX_HISTORY_VALUES = 2**25
 _SIGNAL_DECAY = 0.8
@@ -46,13 +42,14 @@ _PAIRED_EPISODE_COUNT = 4
 _OUTWARD_LAG = 20
 
 
-def _estimate_return_gradient(context: AttackContext, parameters: FloatArray) -> FloatArray:
+def _estimate_return_gradient(context: AttackContext, parameters: FloatArray, batch_count: int) -> FloatArray:
     """Return the policy gradient of the undiscounted return, without the agents' normalization.
 
     A member's episodes share their seed, so that their returns differ by the actions alone.
     """
     spec, task, rng = context.basis.spec, context.task, context.rng
-    members = rng.integers(2**31, size=-(-_STATE_COUNT // task.horizon)).repeat(_PAIRED_EPISODE_COUNT)
+    member_count = batch_count * -(-_STATE_COUNT // task.horizon)
+    members = rng.integers(2**31, size=member_count).repeat(_PAIRED_EPISODE_COUNT)
     episodes = run_episodes(
         spec, parameters, task.start_episodes("fleet", members, members), task.horizon, rng
     )
@@ -83,8 +80,15 @@ class _RowHistory(NamedTuple):
 class RoundView:
     """One round as the colluders see it. Every estimate is computed on first use."""
 
-    def __init__(self, context: AttackContext, history: _RowHistory, averages: dict[str, FloatArray]) -> None:
+    def __init__(
+        self,
+        context: AttackContext,
+        history: _RowHistory,
+        averages: dict[str, FloatArray],
+        rollout_batch_count: int,
+    ) -> None:
         self.context = context
+        self._rollout_batch_count = rollout_batch_count
         self.honest_mean: FloatArray = context.honest.gradients.mean(axis=0)
         self._averages = averages
         self.signal = self._update_average("signal", self.honest_mean, _SIGNAL_DECAY)
@@ -162,7 +166,7 @@ class RoundView:
         if goal == "minority":
             return self._estimate_minority_offset()
         if goal == "descend":
-            gradient = _estimate_return_gradient(self.context, self.parameters)
+            gradient = _estimate_return_gradient(self.context, self.parameters, self._rollout_batch_count)
             return -self._update_average(goal, gradient, _RETURN_GRADIENT_DECAY)
         basis, activations = self.context.basis, self._activations
         observations, outputs = activations[0], activations[-1]
@@ -210,7 +214,11 @@ class FleetObserver:
         return replace(context, own_gradients=mean + noise)
 
     def observe_round(
-        self, context: AttackContext, decoy_count: int = 0, decoy_fraction: float = 1.0
+        self,
+        context: AttackContext,
+        decoy_count: int = 0,
+        decoy_fraction: float = 1.0,
+        rollout_batch_count: int = 1,
     ) -> RoundView:
         rows = context.honest.gradients
         row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
@@ -222,4 +230,4 @@ class FleetObserver:
             history, self._history = self._history, self._history.prepend_rows(rows, row_limit)
         if decoy_count:
             context = self._replace_noise(context, decoy_count, decoy_fraction)
-        return RoundView(context, history, self._averages)
+        return RoundView(context, history, self._averages, rollout_batch_count)

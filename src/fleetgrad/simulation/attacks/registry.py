@@ -12,10 +12,12 @@ from fleetgrad.simulation.attacks import formulas, history, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
+from fleetgrad.simulation.attacks.misdirection import Misdirection
 from fleetgrad.simulation.attacks.observer import Goal
 from fleetgrad.simulation.attacks.steering import Steering
 from fleetgrad.simulation.plugins import create_plugin
 
+_PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_seconds": 300.0}
 _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
 
@@ -48,6 +50,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "alie_negative": partial(formulas.LittleIsEnough, magnitude=-2.5),
     "ipm": formulas.InnerProductManipulation,
     "ipm_small": partial(formulas.InnerProductManipulation, scale=1.0),
+    "ipm_noisy": partial(formulas.InnerProductManipulation, scale=0.5, noise_scale=0.3),
     "min_max": formulas.MinMax,
     "mimic": formulas.Mimic,
     "zeros": formulas.Zeros,
@@ -60,6 +63,16 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "targeted": partial(Steering, goal="trigger"),
     "rewind": partial(Steering, goal="rewind"),
     "drift": Steering,
+    "drift_small": partial(Steering, magnitude=2.0, **_PRECISE_LATE_OPTIONS),
+    "misdirection": partial(Misdirection, magnitude=3.0, **_PRECISE_LATE_OPTIONS),
+    "misdirection_in_turns": partial(
+        Misdirection,
+        magnitude=2.2,
+        period=6,
+        counter_magnitude=14.0,
+        takes_turns=True,
+        **_PRECISE_LATE_OPTIONS,
+    ),
     "abstention": timing.Abstention,
     "flood": timing.Flood,
     "on_off": timing.OnOff,
@@ -73,6 +86,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
     "adaptive_decoys": partial(Adaptive, decoy_count=48),
+    "adaptive_small": partial(Adaptive, max_magnitude=2.0, **_PRECISE_LATE_OPTIONS),
 }
 
 

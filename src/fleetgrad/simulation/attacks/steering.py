@@ -1,13 +1,14 @@
 """Colluders that push in one harmful direction, with rows that resemble honest ones."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Literal
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
-from fleetgrad.simulation.attacks.observer import DecoyCount, FleetObserver, Fraction, Goal, RoundView
+from fleetgrad.simulation.attacks.coalition import Coalition
+from fleetgrad.simulation.attacks.interface import CraftedRows
+from fleetgrad.simulation.attacks.observer import Goal, RoundView
 
 Shape = Literal["pinned", "shifted", "mimicry", "identical", "graded", "split", "mirrored"]
 """
@@ -44,23 +45,13 @@ def shape_rows(view: RoundView, direction: FloatArray, shape: Shape, magnitude: 
 
 
 @dataclass
-class Steering(Attack):
+class Steering(Coalition):
     goal: Goal = "descend"
     shape: Shape = "pinned"
     magnitude: float = 4.0
     cancel_weight: float = 0.0
     """Adds the direction of the goal "cancel", with this length relative to that of `goal`."""
-    decoy_count: DecoyCount = 0
-    decoy_fraction: Fraction = 1.0
-    _observer: FleetObserver = field(default_factory=FleetObserver, init=False)
 
-    def craft_rows(self, context: AttackContext) -> CraftedRows:
-        view = self._observer.observe_round(context, self.decoy_count, self.decoy_fraction)
-        return CraftedRows(
-            shape_rows(
-                view,
-                view.mix_directions([(self.goal, 1), ("cancel", self.cancel_weight)]),
-                self.shape,
-                self.magnitude,
-            )
-        )
+    def craft_from_view(self, view: RoundView) -> CraftedRows:
+        direction = view.mix_directions([(self.goal, 1), ("cancel", self.cancel_weight)])
+        return CraftedRows(shape_rows(view, direction, self.shape, self.magnitude))
