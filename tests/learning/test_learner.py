@@ -136,7 +136,7 @@ def test_constant_gradients_give_a_bounded_step(value):
         result = fleet.learner.compute_step(
             fleet.context, replace(batch, gradients=batch.gradients * 0 + value)
         )
-        assert np.sqrt(np.mean(result.delta**2.0)) <= (33 if value else 0)
+        assert np.sqrt(np.mean(result.delta**2.0)) <= (11 if value else 0)
         assert np.isfinite(list(result.diagnostics.values())).all()
         fleet.commit_step(result)
 

@@ -34,7 +34,7 @@ class FedPgBrConfig(Section, frozen=True):
 
     optimizer: Literal["adam", "ascent"] = "adam"
     """The reference code's Adam, or the paper's plain ascent."""
-    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 5.0
+    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 6.5
     fan_in_exponent: Annotated[float, Meta(ge=0, le=4)] = 2.0
     """Each layer's learning rate is divided by its input count to this power. The paper has 0."""
     decay_hours: Annotated[float, Meta(gt=0)] = 0.5

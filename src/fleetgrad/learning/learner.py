@@ -22,7 +22,7 @@ from fleetgrad.learning.schedule import (
     decode_optimizer_state,
     encode_optimizer_state,
 )
-from fleetgrad.learning.sparse_rewards import find_exploration_step
+from fleetgrad.learning.sparse_rewards import are_mostly_zero, compute_exploration_step
 from fleetgrad.learning.staleness import choose_knots, compute_step_cosine, correct_staleness
 from fleetgrad.learning.trust_region import TrustRegion
 from fleetgrad.policy.basis import BlockBasis
@@ -108,15 +108,15 @@ class NaturalGradientLearner:
             max_step_count=config.corrective_steps if is_correctable else 0,
         )
         region = TrustRegion(config, self._basis, reference, median_lag, self._memory.rounding_error)
-        if (exploration := find_exploration_step(reference, batch.gradients)) is not None:
-            step, curvature = region.limit_step(exploration), 0.0
+        cosine, curvature = None, 0.0
+        if are_mostly_zero(batch.gradients, reference.metric):
+            step = region.limit_step(compute_exploration_step(reference))
         else:
             step = region.limit_step(values)
             step, curvature = shorten_overshooting_step(reference, region, metric, aggregate.mean, step)
+            if 2 * median_lag < self._schedule.step_index:
+                cosine = compute_step_cosine(reference, metric, aggregate.mean, median_lag)
 
-        cosine = None
-        if 2 * median_lag < self._schedule.step_index:
-            cosine = compute_step_cosine(reference, metric, aggregate.mean, median_lag)
         schedule = self._schedule.advance_step(config, cosine, median_lag)
         schedule = schedule.record_curvature(curvature, median_lag)
         memory = _Memory(step.rounding_error, filtered.covariance, aggregate.residuals)

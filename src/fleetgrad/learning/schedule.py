@@ -11,6 +11,9 @@ SHORT_LAG = 4
 _INITIAL_DAMPING = 4.0
 _DAMPING_DECAY_STEPS = 3
 _LAG_PER_STEP = 4
+"""At a longer lag, a version counts as a fraction of a step in the decay of the damping."""
+_LAG_PER_MIN_STEP = 10
+"""At a longer lag the floor of the step size rises: such training is limited by delay, not by noise."""
 _REVERSAL_COSINE = -0.5
 _REVERSAL_FACTOR = 1.5
 _AGREEMENT_COSINE = 0.1
@@ -33,7 +36,7 @@ class Schedule(NamedTuple):
     curvature: float = 0.0
     """The recent peak of the results of `curvature.shorten_overshooting_step`."""
     repeated_steps: float = 0.0
-    """The part of `step_index` that only repeated earlier gradients' information, because of a long lag."""
+    """The part of `step_index` that brought no new information, as at a long lag."""
 
     def get_damping(self, config: LearningConfig) -> float:
         """Early steps are long, and stay linear only in the directions with a large Fisher eigenvalue."""
@@ -46,7 +49,8 @@ class Schedule(NamedTuple):
         The limit is a Newton step. At a high curvature the `lag` steps that precede any feedback share it,
         because the staleness correction is then too inexact to stop them.
         """
-        step_size = config.step_size * self.multiplier / self.divisor
+        min_fraction = min(config.min_step_fraction * lag / _LAG_PER_MIN_STEP, 1)
+        step_size = config.step_size * max(self.multiplier / self.divisor, min_fraction)
         return step_size / max(step_size * self.curvature * (1 + lag * self.curvature), 1)
 
     def advance_step(self, config: LearningConfig, cosine: float | None, lag: int) -> "Schedule":

@@ -9,7 +9,7 @@ from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.schedule import SHORT_LAG
 
-_MIN_CURVATURE = 0.03
+_MIN_CURVATURE = 0.02
 """Any delay is stable if the assumed curvature is at least half of the true one."""
 _TRUSTED_DIVERGENCE = 0.03
 

@@ -11,8 +11,8 @@ from fleetgrad.learning.reference import Reference
 from fleetgrad.policy.basis import BlockBasis
 
 _MAX_TRIALS = 8
-_MAX_COEFFICIENT_CHANGE = 0.5
-"""The root mean square of one step. It bounds the download even where the policy's outputs barely change."""
+_MAX_COEFFICIENT_CHANGE = 0.15
+"""The root mean square of one step. A longer one rotates the network's features, whatever its divergence."""
 
 
 class Step(NamedTuple):
