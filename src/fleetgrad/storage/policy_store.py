@@ -75,6 +75,10 @@ class PolicyStore:
             )
         self._store_in_cache(step.version, coefficients)
 
+    def clear_caches(self) -> None:
+        self._cache.clear()
+        self._get_block.cache_clear()
+
     def _store_in_cache(self, version: int, coefficients: Coefficients) -> None:
         self._cache[version] = coefficients
         if len(self._cache) > _CACHED_VERSION_COUNT:

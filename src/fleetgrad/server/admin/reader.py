@@ -36,6 +36,9 @@ class ArchiveReader:
             with archive.connection:
                 archive.connection.execute("BEGIN")
                 archive.refresh()
-                return query(archive, *arguments, **keyword_arguments)
+                try:
+                    return query(archive, *arguments, **keyword_arguments)
+                finally:
+                    archive.policies.clear_caches()  # rarely hit, and they would grow to 17 MB per thread
 
         return await asyncio.wrap_future(self._executor.submit(run_in_snapshot))

@@ -82,6 +82,7 @@ class ReturnEvaluator:
                 start_time = time.thread_time()
                 if version not in returns:
                     parameters = basis.reconstruct(archive.get_coefficients(version))
+                    archive.policies.clear_caches()  # each version is evaluated once
                     returns[version] = float(
                         evaluate_returns(basis.spec, parameters, task, episodes, episodes).mean()
                     )
