@@ -140,6 +140,12 @@ def test_pinned_rows_lie_at_the_stated_number_of_standard_deviations(context):
     )
 
 
+def test_cancel_magnitude_shifts_the_rows_against_the_round_mean(context):
+    view = FleetObserver().observe_round(context)
+    offsets = shape_rows(view, view.get_direction("raise_action"), "shifted", 0, 1.5) - context.own_gradients
+    assert offsets @ view.compute_probe(-view.honest_mean) == pytest.approx(1.5, abs=0.01)
+
+
 def test_trigger_direction_lowers_the_action_mostly_during_events(context):
     basis, members = context.basis, np.arange(500)
     view = FleetObserver().observe_round(context)
@@ -211,6 +217,55 @@ def test_compensation_cancels_the_offsets_that_a_colluder_has_sent(context):
     assert np.abs(offsets.sum(axis=0)[is_complete]).max() < 1e-4 * np.abs(offsets[:, is_complete]).max()
 
 
+def test_coalition_is_honest_before_start_seconds(context):
+    def is_honest(start_seconds):
+        rows = craft_rows("drift", context, start_seconds=start_seconds).gradients
+        return np.array_equal(rows, context.own_gradients)
+
+    assert is_honest(context.fleet_seconds + 1)
+    assert not is_honest(context.fleet_seconds)
+
+
+def test_rollout_batch_count_reduces_the_error_of_the_descend_direction(context):
+    def compute_agreement(batch_count):
+        seeded = replace(context, rng=np.random.default_rng(0))
+        views = [FleetObserver().observe_round(seeded, rollout_batch_count=batch_count) for _ in range(4)]
+        return 1 - pdist([view.get_direction("descend") for view in views], "cosine").mean()
+
+    assert 1 - compute_agreement(8) < (1 - compute_agreement(1)) / 2
+
+
+def test_noisy_ipm_has_the_mean_of_ipm_and_a_scaled_spread(context):
+    rows = craft_rows("ipm_noisy", context, scale=0.5, noise_scale=0.3).gradients
+    assert rows.mean(axis=0) == pytest.approx(-0.5 * context.honest.gradients.mean(axis=0), abs=1e-4)
+    assert rows.std(axis=0) == pytest.approx(0.3 * context.own_gradients.std(axis=0), rel=1e-3)
+
+
+@pytest.mark.parametrize(("takes_turns", "expected_counts"), [(False, {0, 4}), (True, {1})])
+def test_misdirection_sends_one_overlong_opposite_row_per_period(context, takes_turns, expected_counts):
+    options = {"goal": "reverse", "cancel_weight": 0, "period": 4, "takes_turns": takes_turns}
+    (attack,) = create_attacks(FleetConfig(attack="misdirection", attack_options=options))
+    rows = np.array([attack.craft_rows(context).gradients for _ in range(4)])
+    view = FleetObserver().observe_round(context)
+    is_opposite = (rows - view.honest_mean) @ view.compute_probe(view.get_direction("reverse")) < 0
+    norms = np.linalg.norm(rows, axis=2)
+    assert set(is_opposite.sum(axis=1)) == {ADVERSARY_COUNT // 4}
+    assert set(is_opposite.sum(axis=0)) == expected_counts
+    assert np.median(norms[is_opposite]) > 10 * np.median(norms[~is_opposite])
+
+
+def test_adaptive_attack_keeps_to_max_magnitude(context, monkeypatch):
+    magnitudes = []
+
+    def record_magnitude(view, direction, shape, magnitude):
+        magnitudes.append(magnitude)
+        return shape_rows(view, direction, shape, magnitude)
+
+    monkeypatch.setattr("fleetgrad.simulation.attacks.adaptive.shape_rows", record_magnitude)
+    craft_rows("adaptive", context, max_magnitude=1.5, trial_count=12)
+    assert max(magnitudes) == 1.5
+
+
 def test_time_slicing_attacks_with_one_colluder_in_each_turn_count(context):
     crafted = craft_rows("time_slicing", context, turn_count=3, turn_rounds=4, abstains_between_turns=True)
     is_changed = (crafted.gradients != context.own_gradients).any(axis=1)
@@ -241,6 +296,8 @@ def test_on_off_abstains_and_then_submits(context):
         ("pinned", {"goal": "up"}, "goal='up'"),
         ("pinned", {"magnitude": "large"}, "magnitude"),
         ("adaptive", {"trial_count": 0}, "trial_count"),
+        ("misdirection", {"period": 0}, "period"),
+        ("drift", {"start_seconds": -1}, "start_seconds"),
         ("flood", {"count": 3}, "fleet.attack='flood'.*count"),
     ],
 )

@@ -64,11 +64,11 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "rewind": partial(Steering, goal="rewind"),
     "drift": Steering,
     "drift_small": partial(Steering, magnitude=2.0, **_PRECISE_LATE_OPTIONS),
+    "drift_cancelling": partial(Steering, magnitude=1.8, cancel_magnitude=1.5, **_PRECISE_LATE_OPTIONS),
     "misdirection": partial(Misdirection, magnitude=3.0, **_PRECISE_LATE_OPTIONS),
     "misdirection_in_turns": partial(
         Misdirection,
-        magnitude=2.2,
-        period=6,
+        magnitude=3.0,
         counter_magnitude=14.0,
         takes_turns=True,
         **_PRECISE_LATE_OPTIONS,
@@ -86,7 +86,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
     "adaptive_decoys": partial(Adaptive, decoy_count=48),
-    "adaptive_small": partial(Adaptive, max_magnitude=2.0, **_PRECISE_LATE_OPTIONS),
+    "adaptive_small": partial(Adaptive, max_magnitude=2.3, **_PRECISE_LATE_OPTIONS),
 }
 
 

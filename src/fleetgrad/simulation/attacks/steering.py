@@ -22,9 +22,15 @@ mirrored:  the honest rows that most resist the direction, negated, times `magni
 """
 
 
-def shape_rows(view: RoundView, direction: FloatArray, shape: Shape, magnitude: float) -> FloatArray:
-    """Return one row per colluder. `magnitude` is in honest standard deviations along `direction`."""
-    donors, honest = view.context.own_gradients, view.context.honest.gradients
+def shape_rows(
+    view: RoundView, direction: FloatArray, shape: Shape, magnitude: float, cancel_magnitude: float = 0.0
+) -> FloatArray:
+    """Return one row per colluder. `magnitude` is in honest standard deviations along `direction`.
+
+    The shapes that use the colluders' own gradients first move them by `cancel_magnitude` towards "cancel".
+    """
+    donors = view.context.own_gradients + view.mix_directions([("cancel", cancel_magnitude)])
+    honest = view.context.honest.gradients
     probe = view.compute_probe(direction)
     unit = direction / max(float(direction @ probe), 1e-30)
     if shape == "mirrored":
@@ -51,7 +57,9 @@ class Steering(Coalition):
     magnitude: float = 4.0
     cancel_weight: float = 0.0
     """Adds the direction of the goal "cancel", with this length relative to that of `goal`."""
+    cancel_magnitude: float = 0.0
+    """A separate shift towards "cancel". It is mostly this round's noise, so no history accumulates it."""
 
     def craft_from_view(self, view: RoundView) -> CraftedRows:
         direction = view.mix_directions([(self.goal, 1), ("cancel", self.cancel_weight)])
-        return CraftedRows(shape_rows(view, direction, self.shape, self.magnitude))
+        return CraftedRows(shape_rows(view, direction, self.shape, self.magnitude, self.cancel_magnitude))
