@@ -16,7 +16,7 @@ class Fleet:
     def __init__(self, agent_count=600, width=WIDTH, **options):
         self.defence = defence.Defence(LearningConfig(**options), width)
         self.agent_count, self.width, self.rng = agent_count, width, np.random.default_rng(0)
-        self.transition = None
+        self.transition, self.feedback_count = None, 100
 
     def run_windows(self, window_count, alter_rows):
         """Return each agent's weight in the last window, relative to the largest weight of its round."""
@@ -32,10 +32,10 @@ class Fleet:
         self.transition = None
         batch = GradientBatch(rows, np.zeros_like(agents), agents, len(agents) // 4)
         aggregate = self.defence.aggregate_rows(
-            batch, rows, np.ones(len(rows), np.float32), self.width**0.5, self.rng
+            batch, rows, np.ones(len(rows), np.float32), self.width**0.5, self.rng, self.feedback_count
         )
         self.defence.record_round(aggregate.residuals)
-        return aggregate.residuals.trust
+        return aggregate.residuals.trust * aggregate.accepted
 
 
 def shift_rows(agent_count, offset):
@@ -43,7 +43,7 @@ def shift_rows(agent_count, offset):
 
 
 def test_constant_shift_that_one_round_cannot_show_loses_its_weight():
-    fleet = Fleet(reputation_filter=False)
+    fleet = Fleet(correlation_filter=False)
     assert fleet.run_windows(1, shift_rows(120, 2 * DIRECTION)).min() == 1
     weights = fleet.run_windows(9, shift_rows(120, 2 * DIRECTION))
     assert weights[:120].mean() < 0.1
@@ -55,10 +55,10 @@ def test_honest_minority_with_a_persistent_offset_keeps_its_weight():
 
 
 def test_history_limits_a_small_group_with_a_large_offset_but_does_not_exclude_it():
-    fleet = Fleet(reputation_filter=False, collusion_filter=False)
-    weights = fleet.run_windows(14, shift_rows(72, 7 * DIRECTION))
-    assert 0.3 < weights[:72].mean() < 0.9
-    assert weights[72:].min() == 1
+    fleet = Fleet(correlation_filter=False, collusion_filter=False)
+    weights = fleet.run_windows(14, shift_rows(60, 7 * DIRECTION))
+    assert 0.3 < weights[:60].mean() < 0.9
+    assert weights[60:].min() == 1
 
 
 def test_repeated_gradient_loses_its_weight():
@@ -75,7 +75,7 @@ def test_fleet_without_sampling_noise_keeps_its_weight():
     assert Fleet().run_windows(12, lambda rows, agents: repeated[agents]).mean() > 0.95
 
 
-@pytest.mark.parametrize("options", [{"reputation_filter": False}, {"history_filter": False}])
+@pytest.mark.parametrize("options", [{"correlation_filter": False}, {"history_filter": False}])
 def test_coalition_stays_known_after_a_rotation(options):
     fleet, reversal = Fleet(**options), np.eye(WIDTH, dtype=np.float32)[::-1]
     fleet.run_windows(10, shift_rows(120, 4 * DIRECTION))
@@ -87,18 +87,44 @@ def test_fewer_agents_than_coefficients_are_no_coalition():
     assert Fleet(agent_count=100, width=900).run_windows(12, lambda rows, agents: rows).mean() > 0.99
 
 
-@pytest.mark.parametrize("has_filter", [True, False])
-def test_reputation_follows_a_known_group_whose_direction_changes_every_round(has_filter):
-    fleet = Fleet(reputation_filter=has_filter, collusion_filter=False)
+def create_drifting_shift(fleet, magnitude):
+    """The direction's correlation halves in five rounds, about as often as an agent submits."""
+    direction = DIRECTION
 
     def alter_rows(rows, agents):
-        direction = fleet.rng.standard_normal(WIDTH)
-        return shift_rows(120, 4.5 * direction / np.linalg.norm(direction))(rows, agents)
+        nonlocal direction
+        direction = direction + 0.056 * fleet.rng.standard_normal(WIDTH)
+        direction /= np.linalg.norm(direction)
+        return shift_rows(120, magnitude * direction)(rows, agents)
 
-    fleet.run_windows(4, shift_rows(120, 6 * DIRECTION))
-    weights = fleet.run_windows(30, alter_rows)
-    assert weights[:120].mean() < 0.05 if has_filter else weights[:120].mean() > 0.9
+    return alter_rows
+
+
+@pytest.mark.parametrize("has_filter", [True, False])
+def test_small_shift_in_a_drifting_direction_needs_the_correlation_filter(has_filter):
+    fleet = Fleet(correlation_filter=has_filter)
+    weights = fleet.run_windows(30, create_drifting_shift(fleet, 2.2))
+    assert (weights[:120].mean() < 0.1) == has_filter
     assert weights[120:].mean() > 0.95
+
+
+def test_correlation_is_no_evidence_before_the_policy_has_settled():
+    fleet = Fleet(history_filter=False)
+    fleet.feedback_count = 5
+    assert fleet.run_windows(30, create_drifting_shift(fleet, 2.2)).min() == 1
+
+
+@pytest.mark.parametrize("has_filter", [True, False])
+def test_agent_that_often_sends_overlong_gradients_loses_the_weight_of_the_others(has_filter):
+    fleet = Fleet(reputation_filter=has_filter)
+    fleet.run_windows(3, lambda rows, agents: rows * np.where(agents < 30, 5, 1)[:, None])
+    weights = fleet.run_windows(1, lambda rows, agents: rows)
+    assert weights[:30].max() == (0 if has_filter else 1)
+    assert weights[30:].min() == 1
+
+
+def test_round_of_zero_gradients_is_accepted():
+    assert Fleet().run_windows(1, lambda rows, agents: 0 * rows).min() == 1
 
 
 def test_agent_regains_its_weight_after_it_is_repaired():

@@ -59,5 +59,6 @@ class LearningConfig(Section, frozen=True):
     collusion_filter: bool = True
     history_filter: bool = True
     reputation_filter: bool = True
+    correlation_filter: bool = True
     pessimistic_aggregate: bool = True
     metric_repair: bool = True

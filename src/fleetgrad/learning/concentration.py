@@ -19,7 +19,9 @@ class Clipping(NamedTuple):
     weights: FloatArray
     """In [0, 1], for the aggregate. Zero refuses the row."""
     has_direction: BoolArray
-    """The rows that group tests may use. Rows near zero would narrow the majority's spread."""
+    """The rows that group tests may use. A zero row would narrow the majority's spread."""
+    norm_ratios: FloatArray
+    """Each norm over the median."""
 
 
 def compute_row_norms(rows: FloatArray) -> FloatArray:
@@ -38,15 +40,15 @@ def clip_rows(
     at most p. R is the larger of `expected_norm`, which the Fisher matrix predicts, and the largest norm
     after the `adversary_bound` largest, which cannot exceed the largest honest norm.
     """
-    ordered = np.sort(norms)
-    median = float(ordered[(len(norms) - 1) // 2])
-    bound = max(float(ordered[-1 - adversary_bound]), expected_norm)
-    radius = median if median > _ZERO_NORM_RATIO * bound else bound
-    scales = np.divide(radius, norms, out=np.ones_like(norms), where=norms > radius)
-    weights = np.minimum(scales * _FULL_WEIGHT_RATIO, 1) ** 2
+    bound = max(float(np.sort(norms)[-1 - adversary_bound]), expected_norm)
+    limit = bound / false_rejection_probability**0.5
     is_zero = norms <= _ZERO_NORM_RATIO * bound
-    clipped_norms = np.minimum(norms, radius)
-    is_too_large = norms > bound / false_rejection_probability**0.5
-    is_too_small = ~is_zero & (clipped_norms * weights < _MIN_NORM_RATIO * median)
-    has_direction = ~is_zero & (scales > 0) & (clipped_norms >= _MIN_NORM_RATIO * median)
-    return Clipping(scales, np.where(is_too_large | is_too_small, 0, weights), has_direction)
+    if is_zero.all():
+        return Clipping(np.ones_like(norms), np.ones_like(norms), ~is_zero, np.zeros_like(norms))
+    # With sparse rewards most gradients are zero, and say nothing about the length of the others.
+    median = min(float(np.quantile(norms[~is_zero], 0.5, method="lower")), limit) or 1.0
+    scales = np.divide(median, norms, out=np.ones_like(norms), where=norms > median)
+    weights = np.minimum(scales * _FULL_WEIGHT_RATIO, 1) ** 2
+    is_too_small = ~is_zero & (np.minimum(norms, median) * weights < _MIN_NORM_RATIO * median)
+    weights[is_too_small | (norms > limit)] = 0
+    return Clipping(scales, weights, ~is_zero & (weights > 0), norms / median)

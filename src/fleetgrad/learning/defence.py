@@ -1,18 +1,21 @@
 """The order of the filters and the aggregate: from one round's whitened rows to one direction."""
 
+import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
+from fleetgrad.learning.agent_table import AgentTable
 from fleetgrad.learning.aggregate import compute_pessimistic_mean
 from fleetgrad.learning.collusion import find_colluders
 from fleetgrad.learning.concentration import clip_rows, compute_row_norms
+from fleetgrad.learning.correlation import AgentCorrelation, Assessment
 from fleetgrad.learning.history import AgentHistory
 from fleetgrad.learning.interface import GradientBatch
-from fleetgrad.learning.reputation import AgentReputation, Assessment, compute_trust
+from fleetgrad.learning.reputation import add_evidence, compute_trust
 from fleetgrad.learning.residuals import NoiseModel, Residuals, compute_residuals
 from fleetgrad.learning.rows import ScaledRows
 
@@ -24,25 +27,32 @@ _MIN_NOISE_TRUST = 0.3
 _REFIT_INTERVAL_ROUNDS = 4
 
 
-class FilteredRound(NamedTuple):
+class FilteredRows(NamedTuple):
     """The result of the filters that need no earlier round. Each array has an element per gradient."""
 
     scales: FloatArray
     """The factor of each gradient in the aggregate. Zero refuses it."""
-    is_colluder: BoolArray
+    norm_ratios: FloatArray
     tested: ScaledRows
     """Clipped but not weighted: a lower weight would move a group towards the center, and hide it."""
+
+
+class _GroupRecord(NamedTuple):
+    residuals: Residuals
+    noise_rows: FloatArray
+    """The trusted residuals, with the weights that their norms give them in the aggregate."""
+    assessment: Assessment
 
 
 class RoundRecord(NamedTuple):
     """What the defence remembers of a round, once that round is committed."""
 
-    residuals: Residuals
+    agent_indexes: IntArray
+    evidence: FloatArray
     trust: FloatArray
-    """In [0, 1] for each of `residuals`. Zero if the round's own filters refused the row."""
-    noise_rows: FloatArray
-    """The trusted residuals, with the weights that their norms give them in the aggregate."""
-    assessment: Assessment
+    """Each row's weight from the filters that remember earlier rounds."""
+    groups: _GroupRecord | None
+    """None if no row has a direction."""
 
 
 class Aggregate(NamedTuple):
@@ -61,7 +71,7 @@ def filter_gradients(
     rng: np.random.Generator,
     expected_norm: float = 0.0,
     weights: FloatArray | None = None,
-) -> FilteredRound:
+) -> FilteredRows:
     """Run the concentration and collusion filters on finite, whitened float32 `gradients` of any width."""
     clipping = clip_rows(
         compute_row_norms(gradients), adversary_bound, expected_norm, config.false_rejection_probability
@@ -71,7 +81,12 @@ def filter_gradients(
     if config.collusion_filter:
         row_weights = np.ones(len(tested)) if weights is None else weights[tested.indexes]
         is_colluder[tested.indexes] = find_colluders(tested, adversary_bound, row_weights, rng)
-    return FilteredRound(clipping.scales * clipping.weights * ~is_colluder, is_colluder, tested)
+    return FilteredRows(clipping.scales * clipping.weights * ~is_colluder, clipping.norm_ratios, tested)
+
+
+def _normalize_trust(trust: FloatArray) -> FloatArray:
+    """Give half of the rows full weight. A paused round is not recorded, so more distrust could never end."""
+    return np.minimum(trust / np.median(trust), 1)
 
 
 class NoDefence:
@@ -90,8 +105,12 @@ class NoDefence:
         weights: FloatArray,
         expected_norm: float,
         rng: np.random.Generator,
+        feedback_count: float = math.inf,
     ) -> Aggregate:
-        """`rows` are the gradients of `batch`, whitened and corrected for staleness. Stores nothing."""
+        """`rows` are the gradients of `batch`, whitened and corrected for staleness. Stores nothing.
+
+        `feedback_count` is the number of steps so far, over the median lag.
+        """
         mean = weights @ rows / weights.sum()
         return Aggregate(_PLAIN_MEAN_SCALE * mean, mean, np.ones(len(rows), bool), None, {})
 
@@ -103,20 +122,23 @@ class Defence(NoDefence):
         self._config = config
         self._noise = NoiseModel(width)
         self._history = AgentHistory(width)
-        self._reputation = AgentReputation(width)
+        self._correlation = AgentCorrelation(width)
+        self._evidence = AgentTable(1)
         self._block_round_count = 0
 
     def record_round(self, record: RoundRecord) -> None:
-        self._noise.add_rows(record.noise_rows)
-        self._history.record_round(record.residuals)
-        self._reputation.record_round(record.assessment)
+        self._evidence.set_columns(record.agent_indexes, record.evidence)
+        if record.groups is not None:
+            self._noise.add_rows(record.groups.noise_rows)
+            self._history.record_round(record.groups.residuals)
+            self._correlation.record_round(record.groups.assessment)
         self._block_round_count += 1
 
     def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
         if transition is not None:
             self._noise, self._block_round_count = NoiseModel(len(transition)), 0
             self._history.change_block(transition)
-            self._reputation.change_block(transition)
+            self._correlation.change_block(transition)
         if self._block_round_count % _REFIT_INTERVAL_ROUNDS == 0:
             self._noise.update_metric()
             self._history.update_tests(self._noise, rng)
@@ -128,15 +150,13 @@ class Defence(NoDefence):
         weights: FloatArray,
         expected_norm: float,
         rng: np.random.Generator,
+        feedback_count: float = math.inf,
     ) -> Aggregate:
         config = self._config
         filtered = filter_gradients(rows, batch.adversary_bound, config, rng, expected_norm, weights)
-        trust, record = np.ones(len(rows)), None
-        if len(filtered.tested) > 0:
-            record = self._assess_agents(batch, filtered, weights)
-            trust[filtered.tested.indexes] = record.trust
-        accepted = (filtered.scales > 0) & (trust > _MIN_ACCEPTED_TRUST)
-        weights = weights * trust * accepted
+        record = self._assess_agents(batch.agent_indexes, filtered, weights, rng, feedback_count)
+        accepted = (filtered.scales > 0) & (record.trust > _MIN_ACCEPTED_TRUST)
+        weights = weights * record.trust * accepted
         weighted = ScaledRows.from_scales(rows, filtered.scales * weights / weights[weights > 0].mean())
         if config.pessimistic_aggregate:
             mean = compute_pessimistic_mean(weighted, batch.adversary_bound)
@@ -144,25 +164,34 @@ class Defence(NoDefence):
             mean = _PLAIN_MEAN_SCALE * weighted.mean
         diagnostics = {
             "coalition_fraction": self._history.coalition_fraction,
-            "suspect_influence": record.assessment.influence if record else 0.0,
-            "mean_history_weight": float(trust.mean()),
+            "correlated_fraction": record.groups.assessment.group_fraction if record.groups else 0.0,
+            "mean_history_weight": float(record.trust.mean()),
         }
         return Aggregate(mean, weighted.mean, accepted, record, diagnostics)
 
     def _assess_agents(
-        self, batch: GradientBatch, filtered: FilteredRound, weights: FloatArray
+        self,
+        agent_indexes: IntArray,
+        filtered: FilteredRows,
+        weights: FloatArray,
+        rng: np.random.Generator,
+        feedback_count: float,
     ) -> RoundRecord:
-        indexes, has_passed = filtered.tested.indexes, filtered.scales > 0
-        prior_trust = compute_trust(self._reputation.get_evidence(batch.agent_indexes))
-        residuals = compute_residuals(filtered.tested, batch.agent_indexes, weights, prior_trust * has_passed)
-        trust: FloatArray = np.ones(len(indexes))
-        if self._config.history_filter:
-            trust = self._history.compute_weights(residuals)
-        suspicions = np.maximum(filtered.is_colluder[indexes], 1 - trust)
-        assessment = self._reputation.assess_round(residuals, suspicions, self._noise)
-        if self._config.reputation_filter:
-            trust = np.minimum(trust, compute_trust(assessment.evidence))
-        # A paused round is not recorded, so a distrusted majority would pause commits for good.
-        trust = np.minimum(trust / np.median(trust), 1) * has_passed[indexes]
-        noise_rows = residuals.rows * (filtered.scales[indexes] / filtered.tested.scales)[:, None]
-        return RoundRecord(residuals, trust, noise_rows[trust > _MIN_NOISE_TRUST], assessment)
+        config, tested = self._config, filtered.tested
+        evidence = add_evidence(self._evidence.get_columns(agent_indexes)[0], filtered.norm_ratios)
+        trust = compute_trust(config.reputation_filter * evidence)
+        if len(tested) == 0:
+            return RoundRecord(agent_indexes, evidence, _normalize_trust(trust), None)
+        residuals = compute_residuals(tested, agent_indexes, weights, trust * (filtered.scales > 0))
+        assessment = self._correlation.assess_round(residuals, self._noise, rng, feedback_count)
+        if config.history_filter:
+            trust[tested.indexes] = np.minimum(
+                trust[tested.indexes], self._history.compute_weights(residuals)
+            )
+        if config.correlation_filter:
+            trust[tested.indexes] = np.minimum(trust[tested.indexes], assessment.weights)
+        trust = _normalize_trust(trust)
+        norm_weights = filtered.scales[tested.indexes] / tested.scales
+        is_noise = (trust[tested.indexes] > _MIN_NOISE_TRUST) & (norm_weights > 0)
+        noise_rows = residuals.rows[is_noise] * norm_weights[is_noise, None]
+        return RoundRecord(agent_indexes, evidence, trust, _GroupRecord(residuals, noise_rows, assessment))

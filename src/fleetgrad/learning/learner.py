@@ -85,7 +85,7 @@ class NaturalGradientLearner:
             gradients,
             self._memory.fleet_covariance,
             lambda rows, expected_norm: self._defence.aggregate_rows(
-                batch, rows, weights, expected_norm, rng
+                batch, rows, weights, expected_norm, rng, self._schedule.step_index / max(median_lag, 1)
             ),
             may_repair=config.metric_repair,
         )

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.learning.rows import ScaledRows
 
 TAIL_START = 1.5
@@ -13,6 +13,7 @@ SIGNAL_TOLERANCE = 0.3
 """Honest gradients differ in proportion to their mean, so this fraction of its norm counts as noise."""
 
 _GROUP_FRACTIONS = (0.1, 0.2)
+_LARGE_GROUP_QUANTILE = 0.87
 _PURSUIT_ITERATIONS = 8
 _MAX_PURSUIT_ROWS = 4096
 TEST_COUNT = 6
@@ -31,10 +32,17 @@ class GroupTests(NamedTuple):
     """What each fitted row would score only because the directions contain that row."""
 
 
-def compute_tail_influences(scores: FloatArray) -> FloatArray:
-    """Return how far the part of the scores above TAIL_START moves their mean. It is 0.03 for a Gaussian."""
-    influences: FloatArray = np.maximum(scores - TAIL_START, 0).mean(axis=-1)
-    return influences
+def _rank_tests(scores: FloatArray) -> IntArray:
+    """Return the tests' indexes in the order of their best rank, for a large group or for a distant one.
+
+    The second rank is by tail influence: how far the part of the scores above TAIL_START moves their mean.
+    Alone it would select only the heavy tails of honest buildings.
+    """
+    merits = (
+        np.quantile(scores, _LARGE_GROUP_QUANTILE, axis=1),
+        np.maximum(scores - TAIL_START, 0).mean(axis=1),
+    )
+    return np.argsort(-np.array(merits), axis=1).T.ravel()
 
 
 def find_group_tests(
@@ -45,7 +53,7 @@ def find_group_tests(
     power_iterations: int,
     refinements: int,
 ) -> GroupTests:
-    """Return the distinct tests with the largest tail influence, in descending order of it.
+    """Return the distinct tests that best separate a group.
 
     The search runs in the span of the top principal directions. Each refinement adds the mean rows of the
     groups found so far to that span. A power iteration or a refinement takes two passes over `rows`.
@@ -106,7 +114,7 @@ def _pursue_groups(
     units = np.vstack(tests)
     scores = units @ whitened
     centers, scales = estimate_majority(scores)
-    order = np.argsort(-compute_tail_influences((scores - centers[:, None]) / scales[:, None]))
+    order = _rank_tests((scores - centers[:, None]) / scales[:, None])
     selected: list[int] = []
     for index in order:
         if len(selected) < TEST_COUNT and not (units[selected] @ units[index] > _MAX_CORRELATION).any():

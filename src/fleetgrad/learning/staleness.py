@@ -27,6 +27,7 @@ def correct_staleness(
 
     strengths = max(curvature, _MIN_CURVATURE) * reference.gradient_scale * lags / (lags + SHORT_LAG)
     corrected = interpolate_by_lag(reference.compute_displacement, lags)
+    strengths *= gradients.any(axis=1)  # a zero gradient saw no reward to differ by, at any version
     corrected *= -strengths.astype(np.float32)[:, None]
     corrected += gradients
     return corrected, compute_relevance_weights(interpolate_by_lag(compute_distance, lags) ** 2)

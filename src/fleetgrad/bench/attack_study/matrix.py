@@ -50,9 +50,10 @@ _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
 _FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
 _FILTER_ABLATIONS = {
     "no_history_filter": ("learning.history_filter=false",),
+    "no_correlation_filter": ("learning.correlation_filter=false",),
     "no_reputation_filter": ("learning.reputation_filter=false",),
     "no_group_filters": tuple(
-        f"learning.{name}_filter=false" for name in ("collusion", "history", "reputation")
+        f"learning.{name}_filter=false" for name in ("collusion", "history", "correlation")
     ),
     "no_pessimistic_aggregate": ("learning.pessimistic_aggregate=false",),
 }
