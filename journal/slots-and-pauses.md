@@ -53,3 +53,4 @@ per round at 150,000 online. They are counted once, at the end of the window, an
 On separate machines, 150,000 agents joined a cluster that had been idle for five rounds. Those rounds' slots were
 still open, so the bound assumed six rounds' worth of attackers: 6,113 rows against 10,303 required, then 9,182
 against 11,567, and the first version came five rounds after the fleet. A round without any row now closes its slots.
+So does one with at most 40% of the expected rows ([time-to-target.md](time-to-target.md)).

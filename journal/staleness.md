@@ -54,3 +54,40 @@ One core of a busy 32-core AMD EPYC, default network, synthetic rows, in seconds
 
 A new learner's first step took 0.22 s in all with 125 rows. Base policies are evaluated at lags 1, 2, 4, ... and
 interpolated, so that 60 distinct base versions cost seven forward passes.
+
+## Long delays, again
+
+The product kept only 0.948 with every delay in 300 to 600 s, and paused for 89 rounds. A gradient returns after about 36 versions, so
+6 hours hold only 18 rounds of feedback. Figures are gains of `scenarios/murrow.toml` with those delays, on seed 1.
+[time-to-target.md](time-to-target.md) has the changes that cut the pauses to 59.
+
+Longer early steps first made it worse: 0.78 after 2.5 hours, oscillating. The control variate did not resist movement in the null
+space of F, and the damping decayed with every version although nothing new had arrived.
+
+A 96 x 96 network after 6 hours, without the reputation filter:
+
+| Assumed curvature | Ridge in the control variate | A version counts as | Other | Gain |
+|---|---|---|---|---|
+| 0.03 | Yes | 4 / lag of a step | | 0.948 |
+| 0.02 | Yes | 4 / lag | | 0.952 |
+| 0.012 | Yes | 4 / lag | | 0.951 |
+| 0.02 | No | 4 / lag | | 0.954 |
+| 0.02 | No | 10 / lag | | 0.958 |
+| 0.02 | Yes | 10 / lag | | 0.900 |
+| 0.02 | No | 4 / lag | Step size decays 3 times more slowly | 0.968 |
+| 0.02 | Yes | 4 / lag | Floor of the step size 0.2 instead of 0.07 | 0.970 |
+
+So the end of the run was limited by the step size's floor, which had been tuned for mixed delays. It now rises with the lag. The
+ridge makes no difference on this network.
+
+The default network after 6 hours, without the reputation filter. Differences of 0.005 are noise:
+
+| Floor times | Ridge | Gain | Hours to target |
+|---|---|---|---|
+| lag / 10 (chosen) | Yes | 0.979 | 2.5 |
+| lag / 10 | No | 0.961 | 2.5 |
+| lag / 15 | Yes | 0.973 | 2.5 |
+| lag / 6 | Yes | 0.976 | 3.0 |
+
+The first reputation filter locked in here: it refused a fifth of the honest rows, which kept those buildings badly served and so
+distant. Such runs ended near 0.92.

@@ -52,3 +52,5 @@ of the final gain takes 10 to 15 rounds; with mixed delays it takes 25 to 40. Gr
 arrive for 20 rounds and describe a policy that no longer exists, so about half of each early round is useless.
 Larger steps, less damping, a sharper staleness weight, more simulator episodes and discarding late rows each moved
 the gain after 20 rounds by less than 0.1, and none halved the time.
+
+[time-to-target.md](time-to-target.md) and [task-defaults.md](task-defaults.md) continue this entry.
