@@ -98,5 +98,5 @@ the slowest commit came 1.44 s after its close, so the acceleration does not see
 | 187 | Load average 65 on 32 cores, two runs on the same 8 | 60, 53 s. Eleven trials of 40 were whole rounds late, three of them after a kill of the learner alone. No violation |
 | 125 | Idle | 1.58, 1.49 s |
 
-The overloaded runs kept no logs, so a starved fleet is the probable cause, not a confirmed one. Smaller rounds also
+The overloaded runs kept no logs; cpu-starvation.md reproduces them. Smaller rounds also
 leave less slack: at 125, rounds had about 100 rows and as few as 78 after the warm-up, against 75 required.

@@ -4,6 +4,7 @@ The gateway encodes bytes as Base64 and 64-bit integers as strings, and omits fi
 """
 
 import asyncio
+from collections import deque
 from collections.abc import AsyncIterator, Sequence
 from typing import Any, TypeVar
 
@@ -19,6 +20,8 @@ Operation = dict[str, Any]
 REQUEST_TIMEOUT_SECONDS = 2.0
 _ABSENT_KEY = b"absent"
 _RETRY_INTERVAL_SECONDS = 0.2
+_ATTEMPT_TIMEOUT_SECONDS = 10.0
+"""Longer than etcd's own timeout for a proposal, which is 5 s and two election timeouts."""
 _MIN_TRANSFER_BYTES_PER_SECOND = 2_000_000
 
 
@@ -130,6 +133,8 @@ class EtcdClient:
         self._session = session
         self._gate = gate
         self.url = url
+        self._attempts: set[asyncio.Task[None]] = set()
+        self._response_seconds = deque([0.0], maxlen=3)
 
     async def read_local(
         self, *operations: Operation, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
@@ -160,34 +165,38 @@ class EtcdClient:
 
         etcd does not resend a proposal that it forwarded to a dead leader, so further attempts start at a
         short interval. Earlier attempts keep running, so that a slow cluster still answers one of them.
+        Retries must not feed an overload (journal/cpu-starvation.md): the interval follows the recent
+        response times, and no attempt is cancelled, which would cost another TLS handshake.
         """
         body = msgspec.json.encode({"compare": [comparison], "success": on_success, "failure": on_failure})
-        interval_seconds = _RETRY_INTERVAL_SECONDS + len(body) / _MIN_TRANSFER_BYTES_PER_SECOND
+        interval_seconds = max(_RETRY_INTERVAL_SECONDS, 3 * min(self._response_seconds))
+        interval_seconds += len(body) / _MIN_TRANSFER_BYTES_PER_SECOND
         loop = asyncio.get_running_loop()
         first_response: asyncio.Future[TransactionResponse] = loop.create_future()
         last_error = "no response"
 
         async def run_attempt() -> None:
             nonlocal last_error
+            start_time = loop.time()
             try:
-                response = await self._post("kv/txn", body, TransactionResponse, None)
+                response = await self._post(
+                    "kv/txn", body, TransactionResponse, max(timeout_seconds, _ATTEMPT_TIMEOUT_SECONDS)
+                )
             except EtcdError as error:
                 last_error = str(error)
             else:
+                self._response_seconds.append(loop.time() - start_time)
                 if not first_response.done():
                     first_response.set_result(response)
 
         deadline = loop.time() + timeout_seconds
-        attempts = []
-        try:
-            while (remaining_seconds := deadline - loop.time()) > 0:
-                attempts.append(loop.create_task(run_attempt()))
-                await asyncio.wait([first_response], timeout=min(interval_seconds, remaining_seconds))
-                if first_response.done():
-                    return first_response.result()
-        finally:
-            for attempt in attempts:
-                attempt.cancel()
+        while (remaining_seconds := deadline - loop.time()) > 0:
+            attempt = loop.create_task(run_attempt())
+            self._attempts.add(attempt)
+            attempt.add_done_callback(self._attempts.discard)
+            await asyncio.wait([first_response], timeout=min(interval_seconds, remaining_seconds))
+            if first_response.done():
+                return first_response.result()
         raise NoQuorumError(f"no quorum within timeout_seconds={timeout_seconds}: {last_error}")
 
     async def watch_key(self, key: bytes) -> AsyncIterator[None]:
@@ -257,9 +266,7 @@ class EtcdClient:
             raise EtcdError(f"the supervisor has not verified the member at {self.url}")
         return token
 
-    async def _post(
-        self, path: str, body: bytes, schema: type[Response], timeout_seconds: float | None
-    ) -> Response:
+    async def _post(self, path: str, body: bytes, schema: type[Response], timeout_seconds: float) -> Response:
         url = f"{self.url}/v3/{path}"
         token = self._read_gate_token()
         try:
