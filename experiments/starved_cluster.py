@@ -13,6 +13,7 @@ from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.cluster.processes import create_parent_death_hook
 from fleetgrad.storage.archive import Archive
 
 JOB = JobConfig(
@@ -30,7 +31,11 @@ def count_rounds(archive: Archive, busy_process_count: int) -> int:
     with contextlib.ExitStack() as stack:
         for _ in range(busy_process_count):
             # With Linux's autogroup scheduling each session gets an equal share, and each replica is one.
-            process = subprocess.Popen(["sh", "-c", "while :; do :; done"], start_new_session=True)
+            process = subprocess.Popen(
+                ["sh", "-c", "while :; do :; done"],
+                start_new_session=True,
+                preexec_fn=create_parent_death_hook(),
+            )
             stack.callback(stack.enter_context(process).kill)
         time.sleep(MEASURED_SECONDS)
         archive.refresh()

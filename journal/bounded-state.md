@@ -38,6 +38,28 @@ The first run missed the restart goal. Each archiver waited a second for its ver
 the other processes started, and tests shared the cores. A large archive is now verified 30 s later. The runs differ in
 load and archive size too, so this change's own gain is not isolated.
 
-The second run's memory rose by 460 MB outside etcd, and levelled off at about 80,000 versions. The benchmark does not
-show in which process. The unconfirmed explanation is the admin process, which evaluates only some versions. It rebuilds
-each one from a checkpoint without sharing blocks, so its cache of 256 versions grows until all blocks have been trained.
+The second run's memory rose by 460 MB outside etcd, and levelled off at about 80,000 versions. The benchmark did not
+show in which process.
+
+## Memory by process
+
+Commit `20ad52b` made versions share the blocks of their checkpoints. The next complete run, on an idle 4-core machine,
+was flat: 696 MB at 10,000 versions and 718 MB at 90,000, plus 30 MB whenever a sample caught the learner at work. The
+old growth was not measured again. We had blamed the admin process, which cannot be right: it evaluates only on request,
+and nothing sent one. The learner is the only process that read scattered versions.
+
+That also showed a gap in the benchmark. The gateways and admin processes were idle, so their constant memory proved
+nothing. The soak now scrapes the metrics, loads the dashboard, and reads old versions and the head from one replica per
+second.
+
+| MB at 10,000 and 100,000 versions | Without readers | With readers |
+|---|---|---|
+| Admin | 107, 107 | 134, 183 |
+| Gateway | 65, 65 | 68, 87 |
+| Archiver | 105, 119 | 105, 117 |
+| Learner | 260, 291 | 269, 289 |
+
+Each of the admin process's five readers was slowly filling a cache of 256 versions and 2,048 blocks, which it almost
+never hit. They are now emptied after each query. The gateway's caches are what makes fetches cheap, so they stay. They
+fill with requests, not with versions: under random fetches from a week's archive they grew by 67 MB over 12,000
+requests, and by 1 MB over the next 12,000.

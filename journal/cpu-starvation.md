@@ -6,9 +6,9 @@ idle one. They kept no logs. Adding busy processes reproduced two separate cause
 ## A starved fleet
 
 The benchmark on four cores with six busy loops, and for part of the time a test suite, reported 90 s for its first
-trial. The logs show another learner 1.5 s after the kill, and every round committed on schedule. But the rounds were
-pauses: the simulated agents had computed 3, 11, 30 and 48 gradients where 75, 133, 189 and 245 were required. Such runs
-of up to eight pauses also occurred before any kill, and seven or eight rounds are 53 or 60 s. This matches the original
+trial. The logs show another learner within 2 s of the kill, and every round committed on schedule. But the rounds were
+pauses: the simulated agents had computed 3, 11, 30 and 48 gradients where 75, 133, 189 and 245 were required. A run
+of seven pauses also occurred before any kill, and seven or eight rounds are 53 or 60 s. This matches the original
 runs, in which late trials were late by whole rounds.
 
 The cluster was right to pause, and the benchmark was wrong to present that as a failover time without comment. It now
@@ -17,8 +17,8 @@ eight trials, the worst version was 15.2 s late and the worst round 1.99 s.
 
 ## Starved replicas
 
-The new fault `load/cpu_starvation` starves only the replicas. One of its first four runs on five replicas went 47 s
-without a round, while the learner changed seven times. This was a defect: a congestion collapse.
+The new fault `load/cpu_starvation` starves only the replicas. One of its first four runs on five replicas committed one
+round in 47 s, while the learner changed at least seven times. This was a defect: a congestion collapse.
 
 A transaction was sent again every 0.2 s, because etcd loses what it forwarded to a dead leader. The first response
 cancelled the other attempts, which closed their connections. So once a response took longer than 0.2 s, each transaction
