@@ -39,7 +39,7 @@ from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.shard import Provisioning
 from fleetgrad.simulation.statistics import FleetStatistics
 from fleetgrad.simulation.virtual_worker import JobBatch, RoutedJob, VirtualWorker, WorkerState
-from fleetgrad.simulation.workers import CONTEXT, WorkerPool
+from fleetgrad.simulation.workers import CONTEXT, WorkerPool, count_usable_cores
 from fleetgrad.storage.archive import Archive
 
 _EPISODES_PER_DUE_BATCH = 64
@@ -145,7 +145,9 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     )
     shard_count = min(math.ceil(scenario.fleet.online_count / _ONLINE_AGENTS_PER_SHARD), _MAX_SHARD_COUNT)
     member_ranges = [range(index, scenario.fleet.enrolled_count, shard_count) for index in range(shard_count)]
-    worker_count = min(worker_count - worker_count // _CORES_PER_RESERVED_CORE, shard_count)
+    reserved_count = worker_count // _CORES_PER_RESERVED_CORE
+    worker_count = min(worker_count - reserved_count, shard_count)
+    fills_large_machine = reserved_count > 0 and worker_count + reserved_count == count_usable_cores()
     round_count = max(round(scenario.hours * 3600 / round_seconds), 1)
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory, threadpool_limits(1):
         path = Path(directory) / "archive.sqlite"
@@ -161,6 +163,8 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
         # The pool closes first, which ends any call that the thread waits for.
         with ThreadPoolExecutor(1) as executor, WorkerPool(VirtualWorker, argument_lists) as pool:
             _enrol_members(archive, trainer, provisioning)  # while the workers start
+            if fills_large_machine:
+                pool.pin_workers()
             fleet = _Fleet(pool, executor, archive, trainer, learner)
             for closed_count in range(1, round_count + 1):
                 close_time = closed_count * round_seconds

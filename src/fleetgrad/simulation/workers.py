@@ -89,6 +89,12 @@ class WorkerPool:
         self._process_ids = self._process_ids or self._receive_results()
         return self._process_ids
 
+    def pin_workers(self) -> None:
+        """Bind each worker to one of the last usable cores. Unbound, workers that wake together collide."""
+        cores = sorted(os.sched_getaffinity(0), reverse=True)
+        for process_id, core in zip(self.wait_until_started(), cores, strict=False):
+            os.sched_setaffinity(process_id, [core])
+
     def start_call(self, method_name: str, *arguments: Any) -> None:
         self._send_messages([pickle.dumps((method_name, arguments))] * self.worker_count)
 
