@@ -91,3 +91,5 @@ The default network after 6 hours, without the reputation filter. Differences of
 
 The first reputation filter locked in here: it refused a fifth of the honest rows, which kept those buildings badly served and so
 distant. Such runs ended near 0.92.
+With the filters of commit 12e3780, all of them on, seed 7101 ends at 0.974 and reaches the target after
+2.75 hours. It pauses for 68 rounds and refuses 5.3% of honest submissions.

@@ -81,3 +81,24 @@ A window of 8 rounds and a minimum of 32 rows let 100 agents commit 25 to 33 ver
 `fleet.online_count`, and 10 or 100 agents commit over 110.
 
 Ten agents remain weak under attack: with two of about seven rows flipped, the bandit swings between 0.54 and 1.
+
+## Held-out results
+
+Commit 12e3780, default `[learning]` settings apart from the episode count. Final returns on seeds 7101 to 7103:
+
+| Task | Agents, episodes | Rounds | Best constant action | No attack | `mixed` |
+|---|---|---|---|---|---|
+| Water heater | 200, 8 | 120 | -2.54 | -1.29, -1.31, -1.34 | -1.29, -1.30, -1.53 |
+| Pendulum | 50, 8 | 90 | -1,200 | -154, -149, -160 | -146, -149, -140 |
+| Acrobot | 24, 8 | 60 | -500 | -81, -83, -85 | -82, -97, -93 |
+
+No heater version fell below the constant action after first passing it. With every default, so the 448 x 448 network and 64 episodes, ten
+agents and seed 7101:
+
+| Task | Rounds | No attack | `sign_flip` |
+|---|---|---|---|
+| CartPole | 18 | 500 | 500 |
+| Acrobot | 14 | -88 | -94 |
+| Pendulum | 60 | -142 | -194 |
+
+These runs refuse 1% to 6% of honest submissions with no attack.

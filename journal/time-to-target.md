@@ -1,4 +1,4 @@
-# Time to target: from 24 rounds to 14
+# Time to target: from 24 rounds to 13
 
 ## Problem
 
@@ -82,7 +82,8 @@ features, which training removes. It would still spare real buildings a gain of 
 
 ## Result: still a miss
 
-Seeds 1 to 4 take 12, 16, 16 and 12 rounds, and the return after 6 hours is unchanged (gain 1.001, seed 1). FedPG-BR was tuned again
+Seeds 1 to 4 take 12, 16, 16 and 12 rounds, and the return after 6 hours is unchanged (gain 1.001, seed 1). With the filters
+of commit 12e3780, seeds 5 to 12 take 11 to 15 rounds, 12.8 on average. FedPG-BR was tuned again
 with 64 episodes per gradient:
 
 | Rate, decay hours | 5, 0.5 | 6.5, 0.5 (chosen) | 8, 0.08 | 12, 0.04 |
