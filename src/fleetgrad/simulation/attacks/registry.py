@@ -63,8 +63,8 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "targeted": partial(Steering, goal="trigger"),
     "rewind": partial(Steering, goal="rewind"),
     "drift": Steering,
-    "drift_small": partial(Steering, magnitude=2.0, **_PRECISE_LATE_OPTIONS),
-    "drift_cancelling": partial(Steering, magnitude=1.8, cancel_magnitude=1.5, **_PRECISE_LATE_OPTIONS),
+    "drift_small": partial(Steering, magnitude=1.8, **_PRECISE_LATE_OPTIONS),
+    "drift_cancelling": partial(Steering, magnitude=1.7, cancel_magnitude=0.8, **_PRECISE_LATE_OPTIONS),
     "misdirection": partial(Misdirection, magnitude=3.0, **_PRECISE_LATE_OPTIONS),
     "misdirection_in_turns": partial(
         Misdirection,
@@ -86,7 +86,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "framing": partial(Steering, goal="minority"),
     "adaptive": Adaptive,
     "adaptive_decoys": partial(Adaptive, decoy_count=48),
-    "adaptive_small": partial(Adaptive, max_magnitude=2.3, **_PRECISE_LATE_OPTIONS),
+    "adaptive_small": partial(Adaptive, max_magnitude=2.0, **_PRECISE_LATE_OPTIONS),
 }
 
 
