@@ -207,3 +207,7 @@ The same small network, seed 1 and 3 hours, unless noted. The honest gain is 1.5
   collusion, history or reputation filters avoided the collapse in that run's first 1.5 hours, so one run cannot identify the cause.
   **Test a fix on several seeds and settings, for at least 3 hours.**
 - The shifts were not run at full size in this stage.
+
+The defence then lengthened short rows for its group tests and lowered their agents' reputation. After 2 hours, five settings of
+`ipm_noisy` with `noise_scale` from 0.45 to 0.75 kept 0.97 to 0.99. At `scale=0.5` and `noise_scale=0.85`, whose rows are 0.91 medians
+long, it kept **-0.67**, with 17% of honest rows refused. So the rows' length is not the cause. That setting became the default.

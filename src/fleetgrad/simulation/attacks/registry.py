@@ -50,7 +50,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "alie_negative": partial(formulas.LittleIsEnough, magnitude=-2.5),
     "ipm": formulas.InnerProductManipulation,
     "ipm_small": partial(formulas.InnerProductManipulation, scale=1.0),
-    "ipm_noisy": partial(formulas.InnerProductManipulation, scale=0.5, noise_scale=0.45),
+    "ipm_noisy": partial(formulas.InnerProductManipulation, scale=0.5, noise_scale=0.85),
     "min_max": formulas.MinMax,
     "mimic": formulas.Mimic,
     "zeros": formulas.Zeros,
