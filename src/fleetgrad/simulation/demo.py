@@ -26,11 +26,11 @@ class DemoResult:
 def create_demo_scenario(core_count: int, training_seconds: float) -> Scenario:
     """Return the full-size policy with the largest fleet and the fastest clock that the cores can carry."""
     online_count = min(3000, 400 * core_count)
-    time_scale = min(20, 4 + 2 * core_count)
+    time_scale = min(20, 3 * core_count)
     settings = {
         "hours": training_seconds * time_scale / 3600,
         "coordinator.time_scale": time_scale,
-        "learning.episodes_per_gradient": min(64, max(16, 4 * core_count)),
+        "learning.episodes_per_gradient": min(64, max(8, 4 * core_count)),
         "fleet.online_count": online_count,
         "fleet.enrolled_count": online_count * 20 // 3,
         "evaluation.episode_count": min(2000, 250 * core_count),
