@@ -124,4 +124,4 @@ The largest drop between versions, over 30 rounds and eight seeds: 2.4 at `step_
 `max_increment_divergence=0.03`, and none at `step_size=0.5`, which the example now sets. The test is unchanged. `step-size.md`
 has the step size that now adapts to such a task.
 
-`reputation.md` replaced the test for aligned rows, and changed the weights that this file describes.
+`remembering-colluders.md` replaced the test for aligned rows, and changed the weights that this file describes.

@@ -24,8 +24,7 @@ REDUCED_SIZE = (
 )
 TINY_SIZE = (*REDUCED_SIZE, "hours=0.03")
 ATTACKS = ("alie", "ipm", "min_max")
-MIN_RETAINED_GAIN = 0.7
-"""Below the full-size figure: 24 rounds of 100 rows are too few for the history filter."""
+MIN_RETAINED_GAIN = 0.9
 
 
 def run_benchmark(directory, overrides, **options):

@@ -17,6 +17,7 @@ class Fleet:
         self.defence = defence.Defence(LearningConfig(**options), width)
         self.agent_count, self.width, self.rng = agent_count, width, np.random.default_rng(0)
         self.transition, self.feedback_count = None, 100
+        self.measure_returns = lambda: np.arange(16.0)
 
     def run_windows(self, window_count, alter_rows):
         """Return each agent's weight in the last window, relative to the largest weight of its round."""
@@ -29,6 +30,7 @@ class Fleet:
 
     def run_round(self, rows, agents):
         self.defence.prepare_round(self.transition, self.rng)
+        self.defence.check_exclusions(self.measure_returns)
         self.transition = None
         batch = GradientBatch(rows, np.zeros_like(agents), agents, len(agents) // 4)
         aggregate = self.defence.aggregate_rows(
@@ -114,13 +116,27 @@ def test_correlation_is_no_evidence_before_the_policy_has_settled():
     assert fleet.run_windows(30, create_drifting_shift(fleet, 2.2)).min() == 1
 
 
+@pytest.mark.parametrize("scale", [0.4, 5])
 @pytest.mark.parametrize("has_filter", [True, False])
-def test_agent_that_often_sends_overlong_gradients_loses_the_weight_of_the_others(has_filter):
+def test_agent_that_often_sends_gradients_of_an_unusual_length_loses_its_weight(has_filter, scale):
     fleet = Fleet(reputation_filter=has_filter)
-    fleet.run_windows(3, lambda rows, agents: rows * np.where(agents < 30, 5, 1)[:, None])
+    fleet.run_windows(3, lambda rows, agents: rows * np.where(agents < 30, scale, 1)[:, None])
     weights = fleet.run_windows(1, lambda rows, agents: rows)
     assert weights[:30].max() == (0 if has_filter else 1)
     assert weights[30:].min() == 1
+
+
+def test_task_with_a_wide_spread_of_norms_gives_no_bad_reputations():
+    fleet = Fleet()
+    fleet.run_windows(10, lambda rows, agents: rows * fleet.rng.lognormal(0, 0.8, (len(rows), 1)))
+    assert (fleet.run_windows(1, lambda rows, agents: rows) > 0).mean() > 0.9
+
+
+def test_excluded_group_is_readmitted_if_the_return_falls():
+    fleet = Fleet()
+    assert fleet.run_windows(10, shift_rows(120, 2 * DIRECTION))[:120].mean() < 0.1
+    fleet.measure_returns = lambda: np.arange(16.0) - 1
+    assert fleet.run_windows(2, shift_rows(120, 2 * DIRECTION))[:120].mean() > 0.95
 
 
 def test_round_of_zero_gradients_is_accepted():

@@ -4,12 +4,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.arrays import FloatArray
 
 _FULL_WEIGHT_RATIO = 1.5
 """Beyond this multiple of the median norm, a row's weight falls with the square of its norm."""
 _MIN_NORM_RATIO = 0.25
 """Normalized advantages keep an honest row's norm above this fraction of the median, unless it is zero."""
+_MIN_TEST_RATIO = 0.85
+"""Group tests see a shorter row at this length. A cluster of short rows would narrow the majority."""
 _ZERO_NORM_RATIO = 1e-6
 
 
@@ -18,8 +20,8 @@ class Clipping(NamedTuple):
     """The factor that brings each row to at most the median norm."""
     weights: FloatArray
     """In [0, 1], for the aggregate. Zero refuses the row."""
-    has_direction: BoolArray
-    """The rows that group tests may use. A zero row would narrow the majority's spread."""
+    test_scales: FloatArray
+    """The factor of each row in the group tests. It is zero for refused rows and zero rows."""
     norm_ratios: FloatArray
     """Each norm over the median."""
 
@@ -44,11 +46,13 @@ def clip_rows(
     limit = bound / false_rejection_probability**0.5
     is_zero = norms <= _ZERO_NORM_RATIO * bound
     if is_zero.all():
-        return Clipping(np.ones_like(norms), np.ones_like(norms), ~is_zero, np.zeros_like(norms))
+        return Clipping(np.ones_like(norms), np.ones_like(norms), np.zeros_like(norms), np.zeros_like(norms))
     # With sparse rewards most gradients are zero, and say nothing about the length of the others.
     median = min(float(np.quantile(norms[~is_zero], 0.5, method="lower")), limit) or 1.0
     scales = np.divide(median, norms, out=np.ones_like(norms), where=norms > median)
     weights = np.minimum(scales * _FULL_WEIGHT_RATIO, 1) ** 2
     is_too_small = ~is_zero & (np.minimum(norms, median) * weights < _MIN_NORM_RATIO * median)
     weights[is_too_small | (norms > limit)] = 0
-    return Clipping(scales, weights, ~is_zero & (weights > 0), norms / median)
+    test_norms = np.clip(norms, _MIN_TEST_RATIO * median, median)
+    test_scales = np.divide(test_norms, norms, out=np.zeros_like(norms), where=~is_zero & (weights > 0))
+    return Clipping(scales, weights, test_scales, np.where(is_zero, 0, norms / median))

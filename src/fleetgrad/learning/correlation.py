@@ -33,7 +33,7 @@ _SAMPLE_SIZE = 1000
 _MIN_SCALE = 0.6
 """Of the majority's scores. Independent positions give 0.7 beside a separate fifth, and 1 without it."""
 _GROUP_DISTANCE = 3.0
-_GROUP_FRACTIONS = (0.10, 0.14)
+_GROUP_FRACTIONS = (0.12, 0.16)
 """Of the agents beyond _GROUP_DISTANCE. Weights start to fall at the first value, and fully at the second."""
 _HALF_WEIGHT_DISTANCE = 2.4
 _WEIGHT_SLOPE = 3.0

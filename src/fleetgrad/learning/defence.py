@@ -1,7 +1,7 @@
 """The order of the filters and the aggregate: from one round's whitened rows to one direction."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +18,7 @@ from fleetgrad.learning.interface import GradientBatch
 from fleetgrad.learning.reputation import add_evidence, compute_trust
 from fleetgrad.learning.residuals import NoiseModel, Residuals, compute_residuals
 from fleetgrad.learning.rows import ScaledRows
+from fleetgrad.learning.watchdog import ExclusionWatchdog
 
 _PLAIN_MEAN_SCALE = 2 / 3
 """The pessimistic aggregate is about this much shorter, so the same `step_size` is the best one for both."""
@@ -42,6 +43,7 @@ class _GroupRecord(NamedTuple):
     noise_rows: FloatArray
     """The trusted residuals, with the weights that their norms give them in the aggregate."""
     assessment: Assessment
+    excluded_fraction: float
 
 
 class RoundRecord(NamedTuple):
@@ -76,7 +78,7 @@ def filter_gradients(
     clipping = clip_rows(
         compute_row_norms(gradients), adversary_bound, expected_norm, config.false_rejection_probability
     )
-    tested = ScaledRows.from_scales(gradients, clipping.scales * clipping.has_direction)
+    tested = ScaledRows.from_scales(gradients, clipping.test_scales)
     is_colluder = np.zeros(len(gradients), bool)
     if config.collusion_filter:
         row_weights = np.ones(len(tested)) if weights is None else weights[tested.indexes]
@@ -97,6 +99,9 @@ class NoDefence:
 
     def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
         """Do the work that needs no gradients. `transition` is that of `Reference`."""
+
+    def check_exclusions(self, measure_returns: Callable[[], FloatArray]) -> None:
+        """Once per version, test on the simulator whether excluding a group makes the policy worse."""
 
     def aggregate_rows(
         self,
@@ -124,6 +129,8 @@ class Defence(NoDefence):
         self._history = AgentHistory(width)
         self._correlation = AgentCorrelation(width)
         self._evidence = AgentTable(1)
+        self._watchdog = ExclusionWatchdog()
+        self._excluded_fraction = 0.0
         self._block_round_count = 0
 
     def record_round(self, record: RoundRecord) -> None:
@@ -132,6 +139,7 @@ class Defence(NoDefence):
             self._noise.add_rows(record.groups.noise_rows)
             self._history.record_round(record.groups.residuals)
             self._correlation.record_round(record.groups.assessment)
+        self._excluded_fraction = record.groups.excluded_fraction if record.groups else 0.0
         self._block_round_count += 1
 
     def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
@@ -142,6 +150,9 @@ class Defence(NoDefence):
         if self._block_round_count % _REFIT_INTERVAL_ROUNDS == 0:
             self._noise.update_metric()
             self._history.update_tests(self._noise, rng)
+
+    def check_exclusions(self, measure_returns: Callable[[], FloatArray]) -> None:
+        self._watchdog.check_round(self._excluded_fraction, measure_returns)
 
     def aggregate_rows(
         self,
@@ -165,6 +176,7 @@ class Defence(NoDefence):
         diagnostics = {
             "coalition_fraction": self._history.coalition_fraction,
             "correlated_fraction": record.groups.assessment.group_fraction if record.groups else 0.0,
+            "group_filters_suspended": float(self._watchdog.is_suspended),
             "mean_history_weight": float(record.trust.mean()),
         }
         return Aggregate(mean, weighted.mean, accepted, record, diagnostics)
@@ -184,14 +196,18 @@ class Defence(NoDefence):
             return RoundRecord(agent_indexes, evidence, _normalize_trust(trust), None)
         residuals = compute_residuals(tested, agent_indexes, weights, trust * (filtered.scales > 0))
         assessment = self._correlation.assess_round(residuals, self._noise, rng, feedback_count)
+        group_trust = assessment.weights if config.correlation_filter else np.ones(len(tested))
         if config.history_filter:
-            trust[tested.indexes] = np.minimum(
-                trust[tested.indexes], self._history.compute_weights(residuals)
-            )
-        if config.correlation_filter:
-            trust[tested.indexes] = np.minimum(trust[tested.indexes], assessment.weights)
+            group_trust = np.minimum(group_trust, self._history.compute_weights(residuals))
+        if not self._watchdog.is_suspended:
+            trust[tested.indexes] = np.minimum(trust[tested.indexes], group_trust)
         trust = _normalize_trust(trust)
         norm_weights = filtered.scales[tested.indexes] / tested.scales
         is_noise = (trust[tested.indexes] > _MIN_NOISE_TRUST) & (norm_weights > 0)
         noise_rows = residuals.rows[is_noise] * norm_weights[is_noise, None]
-        return RoundRecord(agent_indexes, evidence, trust, _GroupRecord(residuals, noise_rows, assessment))
+        return RoundRecord(
+            agent_indexes,
+            evidence,
+            trust,
+            _GroupRecord(residuals, noise_rows, assessment, 1 - float(group_trust.mean())),
+        )

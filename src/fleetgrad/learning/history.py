@@ -16,8 +16,8 @@ from fleetgrad.learning.rows import ScaledRows
 DECAY = 0.9
 """Of an agent's sum, at each of its submissions."""
 COALITION_FRACTION = 0.14
-COALITION_DISTANCE = 2.5
-"""A test finds a coalition if COALITION_FRACTION of the agents score above this; for a Gaussian, 0.6% do."""
+COALITION_DISTANCE = 3.2
+"""A test finds a coalition if COALITION_FRACTION of the agents score above this. Honest tails reach 11%."""
 COALITION_LIMIT = 2.0
 """Above this score on such a test, an agent's weight falls with the fourth power of the score."""
 MAX_INFLUENCE = 0.6
@@ -25,6 +25,8 @@ MAX_INFLUENCE = 0.6
 MAX_NORM_RATIO = 1.6
 """The weight also falls if an agent's sum is this much longer than independent residuals would make it."""
 
+_OVERFIT_AGENT_COUNT = 30
+"""The search finds more by chance among few agents. At this count a coalition must be twice as distant."""
 _MAX_COMPONENTS = 16
 _MAX_TABLE_VALUES = 2**28
 _MAX_SAMPLE_SIZE = 3000
@@ -119,7 +121,7 @@ class AgentHistory:
         self._table.overlaps[self._fitted_slots] = 0
         self._table.overlaps[slots], self._fitted_slots = sums.overlaps, slots
         scores = self._compute_scores(sums) * sums.compute_repetition_weights()
-        fractions = (scores > COALITION_DISTANCE).mean(axis=1)
+        fractions = (scores > COALITION_DISTANCE * (1 + _OVERFIT_AGENT_COUNT / len(slots))).mean(axis=1)
         is_coalition = fractions >= COALITION_FRACTION
         self._limits = np.where(is_coalition, COALITION_LIMIT, compute_score_limits(scores))[:, None]
         self._exponents = np.where(is_coalition, 4, 1)[:, None]

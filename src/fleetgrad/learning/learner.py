@@ -164,6 +164,7 @@ class NaturalGradientLearner:
         if reference.transition is not None:
             memory = _Memory()
             self._defence.prepare_round(reference.transition, rng)
+        self._defence.check_exclusions(reference.measure_fixed_returns)
         self._context_key, self._reference, self._memory = key, reference, memory
         return reference
 

@@ -5,6 +5,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
+from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.paired_rollouts import PairedRollouts
@@ -18,6 +19,8 @@ _MIN_TRACE = 3.0
 _MAX_NOISE_RATIO = 2.0
 """Bounds the whitened variance of the encoding noise, relative to that of the gradient."""
 _STATE_COUNT = 1024
+_FIXED_STEP_COUNT = 6144
+_MIN_FIXED_EPISODE_COUNT = 16
 _MAX_STATE_BATCHES = 4
 _MIN_FISHER_WEIGHT = 0.15
 _OBSOLETE_DIVERGENCE = 0.02
@@ -40,7 +43,7 @@ class Reference:
         previous: "Reference | None",
         rng: np.random.Generator,
     ) -> None:
-        self._basis = basis
+        self._basis, self._task = basis, task
         self.context: StepContext = context
         self.parameters: FloatArray = self._reconstruct_version(context.parent_version)
         self._damping = schedule.get_damping(config)
@@ -81,6 +84,11 @@ class Reference:
         """A whitened gradient over its mean normalized advantage: the square root of its step count."""
         self._base_outputs: dict[int, FloatArray] = {0: self.states.outputs}
         self._base_divergences: dict[int, float] = {0: 0.0}
+
+    def measure_fixed_returns(self) -> FloatArray:
+        """Return the deployed policy's returns on simulator episodes that are the same for every version."""
+        indexes = np.arange(max(_FIXED_STEP_COUNT // self._task.horizon, _MIN_FIXED_EPISODE_COUNT))
+        return evaluate_returns(self._basis.spec, self.parameters, self._task, indexes, indexes, "simulator")
 
     def create_metric(self, fisher: FloatArray) -> Metric:
         """Raise the damping if `fisher` is small or has a low rank.

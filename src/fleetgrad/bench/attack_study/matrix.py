@@ -9,10 +9,10 @@ from fleetgrad.simulation.attacks.registry import ATTACKS
 
 HONEST = "none"
 DEFAULT_VARIANT = "default"
-SHORT_UNFILTERED_VARIANT = "unfiltered_2_hours"
-WORST_ATTACK = "adaptive_decoys"
-"""The worst during the first hours. Others can end lower."""
-BYTE_BUDGETS = (10_000, 20_000, 30_000, 50_000)
+SHORT_UNFILTERED_VARIANT = "unfiltered_1_hour"
+WORST_ATTACK = "drift_small"
+"""The worst in tuning runs."""
+BYTE_BUDGETS = (10_000, 30_000)
 
 
 @dataclass(frozen=True)
@@ -48,15 +48,15 @@ _SLOW_LINKS = "fleet.link_options.min_delay_seconds=300"
 _NARROW_SIMULATOR = "environment.simulator.diversity=0"
 _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
 _FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
+_GROUP_FILTERS = ("collusion_filter", "history_filter", "correlation_filter")
 _FILTER_ABLATIONS = {
-    "no_history_filter": ("learning.history_filter=false",),
-    "no_correlation_filter": ("learning.correlation_filter=false",),
-    "no_reputation_filter": ("learning.reputation_filter=false",),
-    "no_group_filters": tuple(
-        f"learning.{name}_filter=false" for name in ("collusion", "history", "correlation")
-    ),
-    "no_pessimistic_aggregate": ("learning.pessimistic_aggregate=false",),
+    "no_history_filter": (("history_filter",), "adaptive_decoys"),
+    "no_correlation_filter": (("correlation_filter",), "compensation"),
+    "no_reputation_filter": (("reputation_filter",), "stale_firmware"),
+    "no_group_filters": (_GROUP_FILTERS, "adaptive_decoys"),
+    "no_pessimistic_aggregate": (("pessimistic_aggregate",), WORST_ATTACK),
 }
+"""The settings to turn off, and an attack that they exist for."""
 _HONEST_ABLATIONS = {
     "slow_links_uncorrected": (_SLOW_LINKS, "learning.staleness=none"),
     "slow_links_discarded": (_SLOW_LINKS, "learning.staleness=discard"),
@@ -73,22 +73,25 @@ _SPARE_IDENTITIES = (
 
 # The longest runs come first, so that they start first.
 VARIANTS = {
-    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "decoys", "stale_firmware", "alie"), 1, 1),
+    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "decoys"), 1, 1),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
     DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
-    "unfiltered": Variant((_UNFILTERED,), (WORST_ATTACK,), 1),
+    "unfiltered": Variant((_UNFILTERED,)),
     "slow_links": Variant((_SLOW_LINKS,), (WORST_ATTACK,), 1),
     "narrow_simulator": Variant((_NARROW_SIMULATOR,), ("sign_flip", WORST_ATTACK), 1, 1),
     "lag_20": Variant(("coordinator.max_version_lag=20",), (WORST_ATTACK,), 1, 1),
-    "adversaries_30": Variant(("fleet.adversary_fraction=0.3",), ("ipm", WORST_ATTACK), 1, 0),
-    "adversaries_40": Variant(("fleet.adversary_fraction=0.4",), ("ipm", WORST_ATTACK), 1, 0),
+    "adversaries_30": Variant(("fleet.adversary_fraction=0.3",), ("adaptive_decoys", WORST_ATTACK), 1, 0),
+    "adversaries_40": Variant(("fleet.adversary_fraction=0.4",), ("adaptive_decoys", WORST_ATTACK), 1, 0),
     "fixed_block": Variant(("coordinator.rotation_versions=65535",), honest_seed_count=1),
-    **{name: Variant(changes, ("decoys", WORST_ATTACK), 1, 0) for name, changes in _FILTER_ABLATIONS.items()},
+    **{
+        name: Variant(tuple(f"learning.{setting}=false" for setting in settings), (attack,), 1, 0)
+        for name, (settings, attack) in _FILTER_ABLATIONS.items()
+    },
     **{name: Variant(changes, honest_seed_count=1) for name, changes in _HONEST_ABLATIONS.items()},
-    "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", "drift"), honest_seed_count=0),
+    "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", WORST_ATTACK), honest_seed_count=0),
     "first_rounds": Variant(_FIRST_ROUNDS),
     "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),
-    SHORT_UNFILTERED_VARIANT: Variant((_UNFILTERED, "hours=2"), _ALL_ATTACKS, 1, 1),
+    SHORT_UNFILTERED_VARIANT: Variant((_UNFILTERED, "hours=1"), _ALL_ATTACKS, 1, 1),
 }
 
 

@@ -123,7 +123,7 @@ def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], direct
         learning_axes.set_title("Learning under the worst attacks")
         for axes, variant in zip(gain_axes, (DEFAULT_VARIANT, SHORT_UNFILTERED_VARIANT), strict=True):
             _draw_gains(axes, results, attacks, variant)
-            axes.set_title("Default" if variant == DEFAULT_VARIANT else "Unfiltered, after 2 hours")
+            axes.set_title("Default" if variant == DEFAULT_VARIANT else "Unfiltered, after 1 hour")
         figure.savefig(directory / "retained-gain.png")
     if attacks := [result.attack for result in attacked if result.variant == "24_hours"]:
         figure, (axes,) = _create_figure(7, 4)
