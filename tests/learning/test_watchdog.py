@@ -29,6 +29,12 @@ def test_suspension_ends_by_itself():
     assert not run_rounds(watchdog, 30, 0.2, -1)
 
 
+def test_suspension_lasts_while_the_return_recovers():
+    watchdog = ExclusionWatchdog()
+    run_rounds(watchdog, 8, 0.2, 0)
+    assert all(run_rounds(watchdog, 100, 0.2, offset) for offset in (-1, -0.8, -0.6, -0.4))
+
+
 def test_loss_without_an_exclusion_does_not_count():
     watchdog = ExclusionWatchdog()
     run_rounds(watchdog, 8, 0.2, 0)

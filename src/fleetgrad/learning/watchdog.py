@@ -11,6 +11,7 @@ from fleetgrad.arrays import FloatArray
 _MIN_EXCLUDED_FRACTION = 0.04
 _INTERVAL_ROUNDS = 4
 _MAX_SUSPENDED_ROUNDS = 120
+"""Without a new best return. The hurt buildings look like a coalition until the policy has recovered."""
 _MIN_LOSS = 0.04
 """In standard deviations of the episodes' returns. A wrong simulator loses a little as the fleet gains."""
 _STANDARD_ERROR_COUNT = 2
@@ -46,4 +47,4 @@ class ExclusionWatchdog:
         if best_returns is not None and _has_fallen(best_returns, returns):
             self.is_suspended, self._best_returns, self._round_count = not self.is_suspended, returns, 0
         elif best_returns is None or returns.mean() > best_returns.mean():
-            self._best_returns = returns
+            self._best_returns, self._round_count = returns, 0
