@@ -153,10 +153,11 @@ def test_parameters_and_action_of_a_new_device_match_python(fleet, enrol_device,
 def test_fetch_and_submission_succeed_through_loss(fleet, enrol_device):
     with DelayRelay(fleet.replicas[0].udp_port, delay_seconds=0.02, loss_probability=0.15, seed=0) as relay:
         device = enrol_device("lossy", (replace(fleet.replicas[0], udp_port=relay.port),))
-        assert_latest_policy(fleet, device.fetch_policy())
-        submission = device.submit_new_gradient()
-    assert relay.dropped_count > 0
-    assert list_applied_sequences(fleet, device) == [submission.sequence]
+        sequences = []
+        while relay.dropped_count < 3:  # one exchange can end before the first loss
+            assert_latest_policy(fleet, device.fetch_policy())
+            sequences.append(device.submit_new_gradient().sequence)
+    assert sorted(list_applied_sequences(fleet, device)) == sequences
 
 
 @pytest.mark.usefixtures("submissions")
