@@ -17,8 +17,17 @@ for head confirmations at 40 a second per worker.
 | `d82390d`: a higher threshold for the cyclic collector | A list comprehension over 20,000 records showed 0.38 s in the profile, which looks like collection |
 | `3da9fb7`: one digest and one schedule per waiting request | Both were computed twice |
 
-Together: 7,640 (7,140 to 9,680) to 9,860 (9,190 to 10,580) a second. They were not timed one by one; only the first has
-a figure of its own, etcd's CPU.
+Together they seemed to give 7,640 (7,140 to 9,680) to 9,860 (9,190 to 10,580) a second. Timed one by one later, on
+the four consecutive commits, only the collector's threshold helps:
+
+| Commit | Submissions a second | etcd's CPU | Gateways' CPU |
+|---|---|---|---|
+| `4a1a428`, before | 10,400 (9,950 to 10,500) | 14.2 s | 101 s |
+| `1aa8f98`, fewer confirmations | 10,040 (8,760 to 10,300) | 10.5 s | 104 s |
+| `d82390d`, the collector | 11,330 (11,280 to 11,500) | 10.2 s | 102 s |
+| `3da9fb7`, one digest | 10,150 (10,080 to 10,250) | 10.6 s | 98 s |
+
+The last row is lower in all three runs although it does less work per request. The cause was not found.
 
 Not done:
 
@@ -38,7 +47,21 @@ knows no round-trip time waits 4, 12 and 36 s, so that was three failures in a r
 and all agents timed out into the survivors at the same instant. With a fixed stride through the replicas and up to 8 s
 of jitter on the first retry: 28 s. One run each, both changes together.
 
-## The simulator
+## What the scale benchmark left out
+
+Its fetch percentile covered only the fetches that were answered. The ones sent to the dead leader were missing, and
+those are the ones that a leader's loss affects. It now also counts them, and reports the percentile from each agent's
+first attempt.
+
+## The aggregate at full size
+
+The error had been compared with CAF's at 1,000 x 4,096 only, because a pass of CAF over 3,000 x 200,000 takes over a
+second. CAF needs only the rows' inner products, so on the Gram matrix a pass takes milliseconds at any width; the
+errors agree with the direct code to 0.002. The first full-size run showed that ours was worse, 4.52 against 3.77, under
+mimicry at 2 sigma on the first eigenvector. At 3,000 x 4,096 that case gave 1.4 to 1.8. A tighter Frank-Wolfe tolerance
+in the aggregate brought it to 1.33, and the full size is now the benchmark's check.
+
+## The simulator, to 76 times real time
 
 | Step | Times real time | Note |
 |---|---|---|
@@ -58,5 +81,4 @@ That processor has half the vector width, and slows by half again when all cores
 matrix-product limit whatever the batch, and keeping freed memory gained 0 to 6% there. Even dealing stays, because
 with 112 gradients over 30 processes the busiest would otherwise get twice the mean; that was not timed separately.
 
-Reaching 100 needs the serial half of a round to overlap with the next round's gradients. Those depend on the version
-that the serial half commits, so only agents on slow links could run ahead.
+[The way to 100](simulator-pipeline.md) has its own entry.
