@@ -63,3 +63,9 @@ Each of the admin process's five readers was slowly filling a cache of 256 versi
 never hit. They are now emptied after each query. The gateway's caches are what makes fetches cheap, so they stay. They
 fill with requests, not with versions: under random fetches from a week's archive they grew by 67 MB over 12,000
 requests, and by 1 MB over the next 12,000.
+
+With the admin caches emptied, the next run rose from 744 to 835 MB. The admin process still went from 132 to 157 MB and
+stayed there from 80,000 versions on, so the caches explained only half of its growth. The rest probably follows the size
+of the policy, whose last block is first trained at 61,440 versions; that is not confirmed. Repairing an empty disk took
+21 s before reads were verified, and 33 and 45 s after, on different machines: the verification of the copy now covers
+checkpoints, bitmaps and indexes.

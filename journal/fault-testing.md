@@ -100,3 +100,14 @@ the slowest commit came 1.44 s after its close, so the acceleration does not see
 
 The overloaded runs kept no logs; cpu-starvation.md reproduces them. Smaller rounds also
 leave less slack: at 125, rounds had about 100 rows and as few as 78 after the warm-up, against 75 required.
+
+At `0f96187`, one trial of 40 was a whole round late on an idle machine, with 73 rows of 75, so that slack is too small
+for the 3 s goal to hold in every run. The same run reported a traffic ratio of 0.99, which a maximum over a mean should
+not give. The first 24 rounds now have shorter windows, with 406 honest requests per round against 253 later, and the
+baseline fell inside them. With a warm-up of 36 versions the ratio was 1.24.
+
+## The whole suite as one command
+
+`make fault-test` first ran whole on nearly the code of `6982be0`: 73 tests passed in 45 minutes on four cores, with no
+failure to fix. Its campaigns use 300 agents, so the figures for 3,000 come from separate campaigns. Those at `0f96187`
+replace runs of 79, 79 and 22 faults on earlier commits, which had no violation either.
