@@ -23,7 +23,8 @@ from fleetgrad.simulation.history.files import list_history_files, read_client_h
 from fleetgrad.simulation.shard import format_member_name
 from fleetgrad.storage.archive import Archive
 
-_WARM_UP_VERSION_COUNT = 16
+_WARM_UP_VERSION_COUNT = 36
+"""The first 24 rounds have shorter windows, whose traffic would inflate the baseline."""
 _BASELINE_VERSION_COUNT = 8
 _OBSERVED_VERSION_COUNT = 2
 """A kill loses pending submissions, which could also pause the round after the next."""
