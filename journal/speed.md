@@ -47,6 +47,10 @@ knows no round-trip time waits 4, 12 and 36 s, so that was three failures in a r
 and all agents timed out into the survivors at the same instant. With a fixed stride through the replicas and up to 8 s
 of jitter on the first retry: 28 s. One run each, both changes together.
 
+Two later runs took 70 and 59 s. In each, one surviving replica's gateways lost their head confirmation during the
+storm. The second run's logs were examined: that machine had 514 s of steal time against 1,050 s of work, and it was the new
+leader. Whether the fair queue, which gives expensive requests half of a worker's time, adds to the delay was not tested.
+
 ## What the scale benchmark left out
 
 Its fetch percentile covered only the fetches that were answered. The ones sent to the dead leader were missing, and
