@@ -73,7 +73,7 @@ _SPARE_IDENTITIES = (
 
 # The longest runs come first, so that they start first.
 VARIANTS = {
-    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "decoys"), 1, 1),
+    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "drift_cancelling", "decoys"), 1, 1),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
     DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
     "unfiltered": Variant((_UNFILTERED,)),
