@@ -124,7 +124,7 @@ and "20% push" produce the same rows. Considered and not built:
 
 What differs is the consequence, so the learner watches its simulator's return on 256 fixed episodes while a group is excluded.
 
-It limits the damage and does not undo it. With the coalition fraction lowered to 0.10, to provoke the chain, six runs ended after 3 hours at -0.07 to 1.35,
+At first it limited the damage and did not undo it. With the coalition fraction lowered to 0.10, to provoke the chain, six runs ended after 3 hours at -0.07 to 1.35,
 against -3.21 to 1.35 without it. The simulator shows the loss late, and once readmitted, the hurt fifth is exactly what the pessimistic aggregate may drop.
 In 18 runs under other attacks it never fired; with a narrow simulator it suspended a right exclusion 40% of the time, and `drift` still kept 0.97.
 
@@ -132,6 +132,17 @@ So the chain must not start. Under the stall, 11% to 12% of the agents were beyo
 filter behind it, the history can afford to be less sensitive. The collapsing seed ended at 1.448 after 2 hours with a distance of 3 or 3.4, against 0.577 with the
 watchdog alone and -1.381 with neither. A distance of 3 cost 0.01 under `decoys`, `adaptive_decoys` and `mixed`. The distance is now 3.2, and the correlation
 filter starts at 12% instead of 10%. The honest fraction still reached 11% in that run: this is a margin, not a proof.
+
+**It is not closed.** Sixteen more runs at a distance of 3.4, with four settings of `ipm_noisy` and four seeds, ended after 2 hours at 1.43 to 1.47 in thirteen cases, at 1.30
+and 1.33 with `scale=0.7, noise_scale=1`, and at **0.86** with `scale=0.35, noise_scale=0.8` on seed 4. There no coalition was ever declared. Modern houses, 22% of the fleet, were left
+behind by the stall; the limit on small groups and the norm rules took a part of their weight, and the pessimistic aggregate dropped the rest. The attack's direction, minus the round's
+mean, is known to the learner. Accumulating each agent's product with the mean of the other rows looked like the cure. Replayed on honest runs it took 8% to 11% of the weight in the first hour, because
+the pessimistic aggregate leaves a persistent mean that some buildings oppose. It also needs about 15 submissions, and the damage is done in the first three. It was dropped.
+
+The reported matrix then hit the chain at full size, on one seed of three, and kept 0.60. Its curve was a sawtooth: the gain rose from 0.5 to 0.78 during each suspension, and fell
+again when the limit of 120 rounds ended it. So my reading above, that readmitted buildings cannot recover, was wrong: they recover slowly. Counting the limit from the last best
+return gave 0.934 on that seed, and on one of five new seeds; the other four never suspended and kept 0.99. The watchdog also fires without need, in about one attacked run in seven.
+The longer suspension moved those 20 runs by at most 0.006 in return.
 
 ## False alarms on other tasks
 
