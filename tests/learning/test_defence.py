@@ -36,8 +36,8 @@ class Fleet:
         aggregate = self.defence.aggregate_rows(
             batch, rows, np.ones(len(rows), np.float32), self.width**0.5, self.rng, self.feedback_count
         )
-        self.defence.record_round(aggregate.residuals)
-        return aggregate.residuals.trust * aggregate.accepted
+        self.defence.record_round(aggregate.record)
+        return aggregate.record.trust * aggregate.accepted
 
 
 def shift_rows(agent_count, offset):

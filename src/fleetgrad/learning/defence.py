@@ -62,7 +62,7 @@ class Aggregate(NamedTuple):
     """Whitened."""
     plain_mean: FloatArray
     accepted: BoolArray
-    residuals: RoundRecord | None
+    record: RoundRecord | None
     diagnostics: Mapping[str, float]
 
 

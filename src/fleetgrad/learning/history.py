@@ -110,7 +110,8 @@ class AgentHistory:
         if component_count == 0:
             return
         sums = _Sums(*(column[slots].astype(np.float32) for column in self._table))
-        scales = sums.compute_repetition_weights() / np.sqrt(sums.variances)
+        repetition_weights = sums.compute_repetition_weights()
+        scales = repetition_weights / np.sqrt(sums.variances)
         rows = ScaledRows.from_scales(noise.metric.whiten_gradients(sums.rows), scales)
         tests = find_group_tests(rows, component_count, rng, power_iterations=5, refinements=3)
         directions = noise.metric.unwhiten_step(tests.directions)
@@ -120,7 +121,7 @@ class AgentHistory:
         sums.overlaps[:, : len(directions)] = tests.overlaps.T / deviations / scales[:, None]
         self._table.overlaps[self._fitted_slots] = 0
         self._table.overlaps[slots], self._fitted_slots = sums.overlaps, slots
-        scores = self._compute_scores(sums) * sums.compute_repetition_weights()
+        scores = self._compute_scores(sums) * repetition_weights
         fractions = (scores > COALITION_DISTANCE * (1 + _OVERFIT_AGENT_COUNT / len(slots))).mean(axis=1)
         is_coalition = fractions >= COALITION_FRACTION
         self._limits = np.where(is_coalition, COALITION_LIMIT, compute_score_limits(scores))[:, None]

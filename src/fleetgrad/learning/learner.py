@@ -41,7 +41,7 @@ class _Memory:
     rounding_error: FloatArray | float = 0.0
     """In lattice units."""
     fleet_covariance: FloatArray | None = None
-    residuals: RoundRecord | None = None
+    record: RoundRecord | None = None
 
 
 class NaturalGradientLearner:
@@ -119,7 +119,7 @@ class NaturalGradientLearner:
 
         schedule = self._schedule.advance_step(config, cosine, median_lag)
         schedule = schedule.record_curvature(curvature, median_lag)
-        memory = _Memory(step.rounding_error, filtered.covariance, aggregate.residuals)
+        memory = _Memory(step.rounding_error, filtered.covariance, aggregate.record)
         state = self._store_memory(schedule, memory, step.delta.tobytes() + filtered.norms.tobytes())
         diagnostics = {
             "norm_ratio": filtered.norm_ratio,
@@ -169,8 +169,8 @@ class NaturalGradientLearner:
         return reference
 
     def _prepare_defence(self, memory: _Memory, rng: np.random.Generator) -> None:
-        if memory.residuals is not None:
-            self._defence.record_round(memory.residuals)
+        if memory.record is not None:
+            self._defence.record_round(memory.record)
         self._defence.prepare_round(None, rng)
 
     def _store_memory(self, schedule: Schedule, memory: _Memory, step_data: bytes) -> bytes:

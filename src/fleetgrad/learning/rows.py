@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import FloatArray, IntArray
 
 _SAMPLING_MARGIN = 1.5
 
@@ -31,13 +31,6 @@ class ScaledRows:
     @cached_property
     def mean(self) -> FloatArray:
         return self.combine_rows(np.full(len(self), 1 / len(self)))
-
-    def reweight_rows(self, weights: FloatArray | BoolArray) -> "ScaledRows":
-        """Multiply each row by its weight, and drop those with a weight of zero."""
-        is_kept = weights > 0
-        return ScaledRows(
-            self.source, self.indexes[is_kept], (self.scales * weights)[is_kept].astype(np.float32)
-        )
 
     def project_rows(self, directions: FloatArray) -> FloatArray:
         """Return directions @ rows^T, for one direction or a matrix with one direction per row."""
