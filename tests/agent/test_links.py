@@ -2,6 +2,8 @@
 
 import itertools
 import random
+import statistics
+from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -110,6 +112,55 @@ def test_agent_leaves_a_dead_replica(delay_seconds):
         world.restart_gateway(replica_index)
         world.run_for(7 * delay_seconds)
         assert min(measure_slot_shares(world, controllers, 1)) > 0.85
+
+
+def measure_share_after_outage(delay_seconds, unreachable_index):
+    """The replica loses nothing that it already holds, as when the learners have mirrored it."""
+    world = World(SMALL_SPEC, min_window_rounds=24)
+    controllers = [Controller(world, f"device-{index}", delay_seconds=delay_seconds) for index in range(30)]
+    world.run_for(3 * HOUR)
+    deliver_request = world.deliver_request
+    world.deliver_request = lambda index, *rest: index == unreachable_index or deliver_request(index, *rest)
+    return statistics.mean(measure_slot_shares(world, controllers, 0.4))
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 10, 100, 600])
+def test_unreachable_replica_costs_no_slot(delay_seconds):
+    expected_share = measure_share_after_outage(delay_seconds, None)
+    assert measure_share_after_outage(delay_seconds, 0) > expected_share - 0.02 > 0.9
+
+
+@pytest.mark.parametrize(
+    ("delay_seconds", "byte_budget", "expected_copy_count"),
+    [(0.5, 300_000, 1), (60, 300_000, 2), (60, 10_000, 1)],
+)
+def test_submissions_are_hedged_only_on_slow_links_with_spare_budget(
+    delay_seconds, byte_budget, expected_copy_count
+):
+    world = World(min_window_rounds=24)
+    controller = Controller(world, delay_seconds=delay_seconds, byte_budget=byte_budget)
+    world.run_for(4 * HOUR)
+    counts = Counter(request.submission.sequence for _, request in controller.requests if request.submission)
+    assert statistics.median(counts.values()) == expected_copy_count
+
+
+def test_refused_hedge_does_not_move_or_suspend_the_agent():
+    world = World(SMALL_SPEC)
+    controller = Controller(world, delay_seconds=60)
+    world.run_for(HOUR)
+    deliver_request, replica_indexes = world.deliver_request, []
+
+    def refuse_at_other_replicas(index, *arguments):
+        replica_indexes.append(index)
+        is_current = index == controller.agent._channel.link.replica_index
+        world.refusal_reason = None if is_current else RefusalReason.OVERLOADED
+        deliver_request(index, *arguments)
+        world.refusal_reason = None
+        assert controller.agent.refusal_reason is None
+
+    world.deliver_request = refuse_at_other_replicas
+    assert measure_slot_shares(world, [controller], 2)[0] > 0.94
+    assert len(set(replica_indexes)) == 2
 
 
 @pytest.mark.parametrize("replica_count", range(1, 7))

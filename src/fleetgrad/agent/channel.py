@@ -69,8 +69,10 @@ class SentRequest:
     replica_index: int
     sent_time: float
     timeout_time: float
-    """Infinite once it is answered or has timed out."""
+    """Infinite for a hedge, and once it is answered or has timed out."""
     reserved_bytes: int
+    is_hedge: bool
+    """It repeats another request at the next replica, so its fate says nothing about the current one."""
     received_parts: set[int] = field(default_factory=set)
 
 
@@ -101,7 +103,7 @@ class Channel:
         return self._rejected_cookie_count >= _REJECTED_COOKIE_COUNT_FOR_PADDING
 
     def seal_request(
-        self, request: Request, base: Policy | Download | None, byte_limit: float, now: float
+        self, request: Request, base: Policy | Download | None, byte_limit: float, is_hedge: bool, now: float
     ) -> Transmission | None:
         """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
         request.counter, request.cookie = (self._counter + 1) & _MAX_COUNTER, self._cookie
@@ -120,9 +122,12 @@ class Channel:
         self._counter = request.counter
         self.meter.record_bytes(sent_bytes, now)
         self.meter.reserved_bytes += reserved_bytes
-        nonce, replica_index = os.urandom(NONCE_SIZE), self.link.replica_index
-        timeout_time = now + self.link.timeout_seconds
-        self._sent[nonce] = SentRequest(request, base, replica_index, now, timeout_time, reserved_bytes)
+        nonce, link = os.urandom(NONCE_SIZE), self.link
+        replica_index = link.get_next_replica_index() if is_hedge else link.replica_index
+        timeout_time = math.inf if is_hedge else now + link.timeout_seconds
+        self._sent[nonce] = SentRequest(
+            request, base, replica_index, now, timeout_time, reserved_bytes, is_hedge
+        )
         return Transmission(replica_index, self._keys.seal_request(self._agent_id, nonce, plaintext))
 
     def open_reply(self, datagram: bytes, now: float) -> tuple[SentRequest, Reply | Refusal] | None:
@@ -146,7 +151,8 @@ class Channel:
             return None
         if not sent.received_parts:
             sent.timeout_time = math.inf
-            self._update_link(sent, reply, now)
+            if not sent.is_hedge:
+                self._update_link(sent, reply, now)
             self._update_cookie(sent, reply)
         self._release_bytes(sent, min(_MAX_COPY_COUNT * received_bytes, sent.reserved_bytes))
         duplicate_bytes = (_MAX_COPY_COUNT - 1) * received_bytes

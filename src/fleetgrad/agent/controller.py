@@ -120,6 +120,8 @@ class Agent:
         sent, reply = received
         self._listener.record_reply(self.identity.name, sent.request, reply, now)
         if isinstance(reply, Refusal):
+            if sent.is_hedge:
+                return
             self.refusal_reason = reply.reason
             is_fetch = sent.request.fetch is not None
             (self._fetcher if is_fetch else self._submitter).handle_refusal(sent, now)

@@ -20,7 +20,8 @@ class Link:
         self.resume_time = float("-inf")
         """Nothing is sent before this time."""
         self._replica_count = replica_count
-        self._stride = 0
+        self._stride = rng.choice([n for n in range(1, replica_count + 1) if math.gcd(n, replica_count) == 1])
+        """A step that visits every replica before it repeats one."""
         self._rng = rng
         self._failure_count = 0
 
@@ -28,6 +29,10 @@ class Link:
     def has_outage(self) -> bool:
         """True while only small probes are worth their bytes."""
         return self._failure_count >= _FAILURE_COUNT_FOR_OUTAGE
+
+    @property
+    def has_other_replica(self) -> bool:
+        return self._replica_count > 1
 
     @property
     def timeout_seconds(self) -> float:
@@ -52,9 +57,8 @@ class Link:
 
     def record_failure(self, now: float) -> None:
         """Leave the replica. From the second consecutive failure, also back off with jitter."""
-        if self._replica_count > 1:
-            self._stride = self._stride or self._draw_stride()
-            self.replica_index = (self.replica_index + self._stride) % self._replica_count
+        if self.has_other_replica:
+            self.replica_index = self.get_next_replica_index()
             if self.round_trip_seconds is None and not self._failure_count:
                 # Agents that started together must not all time out into the next replica together.
                 self.suspend_until(now + self._rng.uniform(0, _FIRST_RETRY_SPREAD_SECONDS))
@@ -66,7 +70,6 @@ class Link:
     def suspend_until(self, time: float) -> None:
         self.resume_time = max(self.resume_time, time)
 
-    def _draw_stride(self) -> int:
-        """Return a step that visits every replica before it repeats one."""
-        count = self._replica_count
-        return self._rng.choice([stride for stride in range(1, count) if math.gcd(stride, count) == 1])
+    def get_next_replica_index(self) -> int:
+        """Return the replica to use if the current one fails."""
+        return (self.replica_index + self._stride) % self._replica_count

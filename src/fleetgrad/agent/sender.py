@@ -14,6 +14,7 @@ BUDGET_RETRY_SECONDS = 60.0
 _SUBMISSION_SHARE = 1.0
 _FETCH_SHARE = 0.95
 _PACING_SHARE = 0.85
+_HEDGE_PACING_SHARE = 0.15
 _PACING_SECONDS = 900.0
 _RESERVABLE_SHARE = 0.2
 """Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
@@ -33,7 +34,7 @@ class Sender:
     ) -> None:
         self.transmissions: list[Transmission] = []
         self.is_over_budget = False
-        """Whether the last request was held back."""
+        """Whether the last request, other than a hedge, was held back."""
         self._identity = identity
         self._channel = channel
         self._sync = sync
@@ -52,32 +53,44 @@ class Sender:
             return min_part_count  # the reservations of lost probes would add up
         return min(max(int(_RESERVABLE_SHARE * spare_part_count), min_part_count), MAX_PARTS_PER_REQUEST)
 
-    def is_over_pace(self, now: float) -> bool:
-        """True if the recent rate would exhaust the budget before the end of an hour."""
-        max_bytes = _PACING_SHARE * self._byte_budget * _PACING_SECONDS / HOUR_SECONDS
+    def is_over_pace(self, now: float, budget_share: float = _PACING_SHARE) -> bool:
+        """True if the recent rate would exhaust `budget_share` of the budget before the end of an hour."""
+        max_bytes = budget_share * self._byte_budget * _PACING_SECONDS / HOUR_SECONDS
         return self._channel.meter.sum_recent_bytes(_PACING_SECONDS, now) > max_bytes
 
     def send_submission(self, submission: Submission, now: float) -> bool:
         """Return False if the budget does not allow it."""
         request = Request(self._identity.spec.fingerprint, 0, submission=submission)
-        return self._send_request(request, None, _SUBMISSION_SHARE, now)
+        self.is_over_budget = not self._send_request(request, None, _SUBMISSION_SHARE, now)
+        return not self.is_over_budget
+
+    def hedge_submission(self, submission: Submission, now: float) -> None:
+        """Send `submission` to the next replica too, while the agent uses little of its budget."""
+        if self._channel.link.has_other_replica and not self.is_over_pace(now, _HEDGE_PACING_SHARE):
+            request = Request(self._identity.spec.fingerprint, 0, submission=submission)
+            self._send_request(request, None, _PACING_SHARE, now, is_hedge=True)
 
     def send_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> bool:
         """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
         queries = self._outbox.list_due_queries(now)
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch, queries=queries)
-        is_sent = self._send_request(request, base, _FETCH_SHARE, now)
-        if is_sent:
+        self.is_over_budget = not self._send_request(request, base, _FETCH_SHARE, now)
+        if not self.is_over_budget:
             self._outbox.postpone_queries(queries, now + self._channel.link.timeout_seconds)
-        return is_sent
+        return not self.is_over_budget
 
     def _send_request(
-        self, request: Request, base: Policy | Download | None, budget_share: float, now: float
+        self,
+        request: Request,
+        base: Policy | Download | None,
+        budget_share: float,
+        now: float,
+        is_hedge: bool = False,
     ) -> bool:
         request.highest_version_seen = self._sync.highest_version_seen
         request.recovers_sequence = self._outbox.needs_recovery
-        transmission = self._channel.seal_request(request, base, budget_share * self._byte_budget, now)
-        self.is_over_budget = transmission is None
+        byte_limit = budget_share * self._byte_budget
+        transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)
         if transmission is not None:
             self.transmissions.append(transmission)
             self._listener.record_request(self._identity.name, request, now)

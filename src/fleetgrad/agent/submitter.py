@@ -76,6 +76,8 @@ class Submitter:
             if not self._sender.send_submission(item.submission, now):
                 item.send_time = now + BUDGET_RETRY_SECONDS
                 continue
+            if self._is_last_attempt_for_slot(item, now):
+                self._sender.hedge_submission(item.submission, now)
             # The link's backoff does not cover a path that loses only large datagrams.
             backoff_factor = 2 ** min(max(item.unanswered_count - 1, 0), 12)
             timeout_seconds = min(backoff_factor * self._link.timeout_seconds, _MAX_RETRANSMISSION_SECONDS)
@@ -111,6 +113,16 @@ class Submitter:
         if item.target_round is not None and outcome.value > item.target_round:
             self._skip_slot(outcome, now)
         item.target_round = None
+
+    def _is_last_attempt_for_slot(self, item: OutboxItem, now: float) -> bool:
+        """Return True for a first transmission whose retransmission would miss the slot.
+
+        A round cannot spare those that a dead replica would lose (journal/hedged-submissions.md).
+        """
+        if item.target_round is None or item.last_sent_time > -math.inf:
+            return False
+        retry_arrival_time = now + self._link.timeout_seconds + (self._link.round_trip_seconds or 0.0) / 2
+        return retry_arrival_time > self._planner.estimate_close_time(item.target_round)
 
     def _create_gradient_request(self, slot_round: int) -> GradientRequest | None:
         schedule, policy, head_round = self._planner.schedule, self._sync.installed, self._sync.head_round

@@ -51,6 +51,8 @@ _CORES_PER_RESERVED_CORE = 16
 _ONLINE_AGENTS_PER_SHARD = 50
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
+_REPLICA_COUNT = 3
+"""All addresses lead to one gateway. Agents then hedge, and use as many bytes, as against a real cluster."""
 
 
 def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisioning) -> None:
@@ -139,7 +141,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     provisioning = Provisioning(
         secret=server_private_key,
         server_public_key=derive_public_key(server_private_key),
-        replicas=(ReplicaAddress("virtual", 0, 0),),
+        replicas=(ReplicaAddress("virtual", 0, 0),) * _REPLICA_COUNT,
         overhead=UDP_IPV4_OVERHEAD,
         compute_seconds=_COMPUTE_ROUNDS * round_seconds,
     )
