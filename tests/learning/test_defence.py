@@ -14,7 +14,7 @@ ROUNDS_PER_WINDOW = 4
 
 class Fleet:
     def __init__(self, agent_count=600, width=WIDTH, **options):
-        self.defence = defence.Defence(LearningConfig(**options), width)
+        self.defence = defence.FilterDefence(LearningConfig(**options), width)
         self.agent_count, self.width, self.rng = agent_count, width, np.random.default_rng(0)
         self.transition, self.feedback_count = None, 100
         self.measure_returns = lambda: np.arange(16.0)
@@ -137,6 +137,40 @@ def test_excluded_group_is_readmitted_if_the_return_falls():
     assert fleet.run_windows(10, shift_rows(120, 2 * DIRECTION))[:120].mean() < 0.1
     fleet.measure_returns = lambda: np.arange(16.0) - 1
     assert fleet.run_windows(2, shift_rows(120, 2 * DIRECTION))[:120].mean() > 0.95
+
+
+def test_loss_from_a_rollback_does_not_readmit_an_excluded_group():
+    fleet = Fleet()
+    fleet.run_windows(10, shift_rows(120, 2 * DIRECTION))
+    fleet.defence.record_round(None)
+    fleet.measure_returns = lambda: np.arange(16.0) - 1
+    assert fleet.run_windows(2, shift_rows(120, 2 * DIRECTION))[:120].mean() < 0.1
+
+
+@pytest.mark.filterwarnings("error")
+def test_round_with_a_majority_of_huge_gradients_does_not_fail_later_rounds():
+    fleet = Fleet()
+    fleet.run_round(2**24 * fleet.rng.standard_normal((150, WIDTH), np.float32), np.arange(150))
+    fleet.transition = np.linalg.qr(fleet.rng.standard_normal((WIDTH, WIDTH), np.float32))[0]
+    assert fleet.run_windows(3, lambda rows, agents: rows)[150:].mean() > 0.9
+
+
+@pytest.mark.filterwarnings("error")
+def test_round_of_only_known_colluders_has_finite_weights():
+    fleet = Fleet(history_filter=False)
+    fleet.run_windows(30, shift_rows(100, 5 * DIRECTION))
+    rows = fleet.rng.standard_normal((20, WIDTH), np.float32) + 5 * DIRECTION
+    assert np.median(fleet.run_round(rows, np.arange(20))) > 0.9
+
+
+@pytest.mark.filterwarnings("error")
+def test_aggregate_is_zero_if_every_accepted_row_is_discarded_as_stale():
+    fleet, agents = Fleet(), np.arange(3)
+    rows, weights = np.outer(np.float32([1, 10, 100]), DIRECTION), np.float32([1, 0, 1])
+    batch = GradientBatch(rows, np.zeros_like(agents), agents, 1)
+    aggregate = fleet.defence.aggregate_rows(batch, rows, weights, 10, fleet.rng, 100)
+    assert aggregate.accepted.tolist() == [False, True, False]
+    assert not aggregate.mean.any()
 
 
 def test_round_of_zero_gradients_is_accepted():

@@ -8,17 +8,27 @@ from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.errors import InputError
 from fleetgrad.learning.corrective import shrink_difference, take_corrective_steps
 from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.learning.history import AgentHistory
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.paired_rollouts import PairedRollouts
 from fleetgrad.learning.schedule import Schedule, decode_optimizer_state
 from fleetgrad.learning.staleness import compute_relevance_weights, interpolate_by_lag
+from fleetgrad.learning.watchdog import ExclusionWatchdog
 from fleetgrad.policy.network import select_actions
+from fleetgrad.policy.quantizer import decode_gradients, encode_gradient
 from tests.learning.harness import Fleet, SparseTask, TrackingTask
 
 
 def reverse_mean(gradients):
     return -6 * gradients[8:].mean(axis=0)
+
+
+def spy_on_method(monkeypatch, owner, name):
+    """Return a list that receives the arguments of each call."""
+    calls, method = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: calls.append(arguments) or method(*arguments))
+    return calls
 
 
 def test_fleet_reaches_its_own_optimum_across_rotations_although_the_simulators_is_opposite():
@@ -102,6 +112,29 @@ def test_zero_gradients_follow_only_the_simulators_rare_successes(sparse_reward,
     assert action > 0.05 if is_moved else abs(action) < 1e-6
 
 
+def test_encoded_zero_gradients_get_no_staleness_correction():
+    fleet, results = Fleet(), []
+    fleet.train_policy(4)
+    batch, spec = fleet.collect_batch(lag=3), fleet.basis.spec
+    encoded = encode_gradient(spec, np.zeros(spec.block_size), fleet.rng)
+    for zero_row in (0, decode_gradients(spec, [encoded])):
+        batch.gradients[:24] = zero_row
+        results.append(fleet.learner.compute_step(fleet.context, batch))
+    assert batch.gradients[:24].any()
+    assert results[1].diagnostics == pytest.approx(results[0].diagnostics, rel=1e-3)
+    np.testing.assert_array_equal(results[1].accepted, results[0].accepted)
+
+
+def test_mostly_zero_gradients_take_no_corrective_steps(monkeypatch):
+    fleet = Fleet()
+    batch = fleet.collect_batch()
+    batch.gradients[:] += 10 * batch.gradients.mean(axis=0)
+    batch.gradients[:21] = 0
+    calls = spy_on_method(monkeypatch, PairedRollouts, "compute_gradients")
+    assert fleet.learner.compute_step(fleet.context, batch).diagnostics["corrective_steps"] == 0
+    assert calls == []
+
+
 def test_corrective_steps_gain_in_the_first_round():
     fleets = [Fleet(corrective_steps=count, max_increment_divergence=0.03) for count in (0, 2)]
     for fleet in fleets:
@@ -121,6 +154,35 @@ def test_non_finite_simulator_pauses_with_a_reason():
     result = fleet.learner.compute_step(fleet.context, fleet.collect_batch())
     assert "non-finite observation" in result.pause_reason
     assert not result.delta.any()
+
+
+def test_history_follows_a_rotation_during_a_simulator_fault(monkeypatch):
+    fleet = Fleet()
+    fleet.train_policy(3, rotation_rounds=3)
+    calls = spy_on_method(monkeypatch, AgentHistory, "change_block")
+    for spread in (np.nan, 1):
+        fleet.task.simulator_spread = spread
+        fleet.learner.prepare_step(fleet.context)
+    assert len(calls) == 1
+
+
+def test_rotation_refits_the_history_once(monkeypatch):
+    fleet = Fleet()
+    fleet.train_policy(4, rotation_rounds=4)
+    calls = spy_on_method(monkeypatch, AgentHistory, "update_tests")
+    fleet.learner.prepare_step(fleet.context)
+    assert len(calls) == 1
+
+
+def test_only_a_version_from_another_source_resets_the_watchdog(monkeypatch):
+    fleet = Fleet()
+    fleet.train_policy(1)
+    calls = spy_on_method(monkeypatch, ExclusionWatchdog, "reset_baseline")
+    fleet.train_policy(3, rotation_rounds=2)
+    assert calls == []
+    fleet.versions[5] = fleet.versions[0]
+    fleet.learner.prepare_step(StepContext(5, 0, fleet, b""))
+    assert len(calls) == 1
 
 
 def test_measured_divergence_is_bounded():

@@ -42,6 +42,11 @@ def test_loss_without_an_exclusion_does_not_count():
     assert not run_rounds(watchdog, 8, 0.2, -1)
 
 
+def test_non_finite_returns_do_not_hide_a_later_fall():
+    watchdog = ExclusionWatchdog()
+    assert [run_rounds(watchdog, 8, 0.2, offset) for offset in (np.nan, 0, -1)] == [False, False, True]
+
+
 def test_simulator_does_not_run_without_an_exclusion():
     watchdog, calls = ExclusionWatchdog(), []
     for _ in range(20):

@@ -26,13 +26,6 @@ class Clipping(NamedTuple):
     """Each norm over the median."""
 
 
-def compute_row_norms(rows: FloatArray) -> FloatArray:
-    """Return each row's norm, or infinity if its square overflows."""
-    with np.errstate(over="ignore"):
-        norms: FloatArray = np.sqrt(np.vecdot(rows, rows))
-    return norms
-
-
 def clip_rows(
     norms: FloatArray, adversary_bound: int, expected_norm: float, false_rejection_probability: float
 ) -> Clipping:

@@ -63,7 +63,10 @@ def _compute_positions(
     """Return each row's position along the direction that the other rows and the earlier rounds give."""
     rows = noise.metric.whiten_gradients(residuals.rows)
     direction = noise.metric.whiten_gradients(earlier_direction) + contrasts @ rows
-    products = rows @ direction - contrasts * np.vecdot(rows, rows)
+    # Positions do not depend on the direction's length, and its product with huge rows could overflow.
+    length = max(float(np.linalg.norm(direction.astype(np.float64))), 1)
+    direction /= length
+    products = rows @ direction - contrasts / length * np.vecdot(rows, rows)
     test_norm = float(np.linalg.norm(noise.metric.unwhiten_step(direction)))
     scale = max(float(products.std()), _SIGNAL_TOLERANCE * residuals.signal_norm * test_norm, 1e-20)
     positions: FloatArray = (products - np.median(products)) / scale

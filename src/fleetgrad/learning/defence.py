@@ -1,8 +1,7 @@
 """The order of the filters and the aggregate: from one round's whitened rows to one direction."""
 
-import math
 from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -11,13 +10,13 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.agent_table import AgentTable
 from fleetgrad.learning.aggregate import compute_pessimistic_mean
 from fleetgrad.learning.collusion import find_colluders
-from fleetgrad.learning.concentration import clip_rows, compute_row_norms
+from fleetgrad.learning.concentration import clip_rows
 from fleetgrad.learning.correlation import AgentCorrelation, Assessment
 from fleetgrad.learning.history import AgentHistory
 from fleetgrad.learning.interface import GradientBatch
 from fleetgrad.learning.reputation import add_evidence, compute_trust
 from fleetgrad.learning.residuals import NoiseModel, Residuals, compute_residuals
-from fleetgrad.learning.rows import ScaledRows
+from fleetgrad.learning.rows import ScaledRows, compute_row_norms
 from fleetgrad.learning.watchdog import ExclusionWatchdog
 
 _PLAIN_MEAN_SCALE = 2 / 3
@@ -33,6 +32,7 @@ class FilteredRows(NamedTuple):
 
     scales: FloatArray
     """The factor of each gradient in the aggregate. Zero refuses it."""
+    norms: FloatArray
     norm_ratios: FloatArray
     tested: ScaledRows
     """Clipped but not weighted: a lower weight would move a group towards the center, and hide it."""
@@ -61,6 +61,8 @@ class Aggregate(NamedTuple):
     mean: FloatArray
     """Whitened."""
     plain_mean: FloatArray
+    norms: FloatArray
+    """Of the whitened rows, before clipping."""
     accepted: BoolArray
     record: RoundRecord | None
     diagnostics: Mapping[str, float]
@@ -75,33 +77,35 @@ def filter_gradients(
     weights: FloatArray | None = None,
 ) -> FilteredRows:
     """Run the concentration and collusion filters on finite, whitened float32 `gradients` of any width."""
-    clipping = clip_rows(
-        compute_row_norms(gradients), adversary_bound, expected_norm, config.false_rejection_probability
-    )
-    tested = ScaledRows.from_scales(gradients, clipping.test_scales)
+    norms = compute_row_norms(gradients)
+    clipping = clip_rows(norms, adversary_bound, expected_norm, config.false_rejection_probability)
+    tested = ScaledRows.from_scales(gradients, clipping.test_scales, norms)
     is_colluder = np.zeros(len(gradients), bool)
     if config.collusion_filter:
         row_weights = np.ones(len(tested)) if weights is None else weights[tested.indexes]
         is_colluder[tested.indexes] = find_colluders(tested, adversary_bound, row_weights, rng)
-    return FilteredRows(clipping.scales * clipping.weights * ~is_colluder, clipping.norm_ratios, tested)
+    return FilteredRows(
+        clipping.scales * clipping.weights * ~is_colluder, norms, clipping.norm_ratios, tested
+    )
 
 
 def _normalize_trust(trust: FloatArray) -> FloatArray:
     """Give half of the rows full weight. A paused round is not recorded, so more distrust could never end."""
+    trust = np.maximum(trust, 1e-12)  # a filter's weight can round to zero, and with it the median
     return np.minimum(trust / np.median(trust), 1)
 
 
-class NoDefence:
-    """The weighted mean of every row, for `algorithm = "unfiltered"`."""
+class Defence(Protocol):
+    """For each version the learner calls these methods in order, the last one any number of times."""
 
-    def record_round(self, record: RoundRecord) -> None:
-        """Add a committed round to what is known about its agents."""
+    def record_round(self, record: RoundRecord | None) -> None:
+        """Add the round that produced the version. `record` is None after a rollback or a failover."""
 
     def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
         """Do the work that needs no gradients. `transition` is that of `Reference`."""
 
     def check_exclusions(self, measure_returns: Callable[[], FloatArray]) -> None:
-        """Once per version, test on the simulator whether excluding a group makes the policy worse."""
+        """Test on the simulator whether excluding a group makes the policy worse."""
 
     def aggregate_rows(
         self,
@@ -110,17 +114,40 @@ class NoDefence:
         weights: FloatArray,
         expected_norm: float,
         rng: np.random.Generator,
-        feedback_count: float = math.inf,
+        feedback_count: float,
     ) -> Aggregate:
         """`rows` are the gradients of `batch`, whitened and corrected for staleness. Stores nothing.
 
         `feedback_count` is the number of steps so far, over the median lag.
         """
-        mean = weights @ rows / weights.sum()
-        return Aggregate(_PLAIN_MEAN_SCALE * mean, mean, np.ones(len(rows), bool), None, {})
 
 
-class Defence(NoDefence):
+class NoDefence:
+    """The weighted mean of every row, for `algorithm = "unfiltered"`. It has no state."""
+
+    def record_round(self, record: RoundRecord | None) -> None:
+        pass
+
+    def prepare_round(self, transition: FloatArray | None, rng: np.random.Generator) -> None:
+        pass
+
+    def check_exclusions(self, measure_returns: Callable[[], FloatArray]) -> None:
+        pass
+
+    def aggregate_rows(
+        self,
+        batch: GradientBatch,
+        rows: FloatArray,
+        weights: FloatArray,
+        expected_norm: float,
+        rng: np.random.Generator,
+        feedback_count: float,
+    ) -> Aggregate:
+        mean, accepted = weights @ rows / weights.sum(), np.ones(len(rows), bool)
+        return Aggregate(_PLAIN_MEAN_SCALE * mean, mean, compute_row_norms(rows), accepted, None, {})
+
+
+class FilterDefence:
     """The filters, then the pessimistic aggregate."""
 
     def __init__(self, config: LearningConfig, width: int) -> None:
@@ -133,7 +160,11 @@ class Defence(NoDefence):
         self._excluded_fraction = 0.0
         self._block_round_count = 0
 
-    def record_round(self, record: RoundRecord) -> None:
+    def record_round(self, record: RoundRecord | None) -> None:
+        if record is None:
+            self._excluded_fraction = 0.0
+            self._watchdog.reset_baseline()
+            return
         self._evidence.set_columns(record.agent_indexes, record.evidence)
         if record.groups is not None:
             self._noise.add_rows(record.groups.noise_rows)
@@ -161,14 +192,15 @@ class Defence(NoDefence):
         weights: FloatArray,
         expected_norm: float,
         rng: np.random.Generator,
-        feedback_count: float = math.inf,
+        feedback_count: float,
     ) -> Aggregate:
         config = self._config
         filtered = filter_gradients(rows, batch.adversary_bound, config, rng, expected_norm, weights)
         record = self._assess_agents(batch.agent_indexes, filtered, weights, rng, feedback_count)
         accepted = (filtered.scales > 0) & (record.trust > _MIN_ACCEPTED_TRUST)
         weights = weights * record.trust * accepted
-        weighted = ScaledRows.from_scales(rows, filtered.scales * weights / weights[weights > 0].mean())
+        mean_weight = weights[weights > 0].mean() if weights.any() else 1
+        weighted = ScaledRows.from_scales(rows, filtered.scales * weights / mean_weight)
         if config.pessimistic_aggregate:
             mean = compute_pessimistic_mean(weighted, batch.adversary_bound)
         else:
@@ -179,7 +211,7 @@ class Defence(NoDefence):
             "group_filters_suspended": float(self._watchdog.is_suspended),
             "mean_history_weight": float(record.trust.mean()),
         }
-        return Aggregate(mean, weighted.mean, accepted, record, diagnostics)
+        return Aggregate(mean, weighted.mean, filtered.norms, accepted, record, diagnostics)
 
     def _assess_agents(
         self,

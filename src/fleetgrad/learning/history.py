@@ -53,6 +53,12 @@ class _Sums(NamedTuple):
         return weights
 
 
+def _saturate_rows(rows: FloatArray) -> FloatArray:
+    """Clip to the range of the table's float16. An infinite sum would never decay, and fail every refit."""
+    limit = np.finfo(np.float16).max
+    return rows.clip(-limit, limit)
+
+
 def compute_score_limits(scores: FloatArray) -> FloatArray:
     """Return, per test, the largest cap on the scores that keeps the tail influence within MAX_INFLUENCE."""
     excesses = np.sort(np.maximum(scores - TAIL_START, 0), axis=1)
@@ -90,7 +96,8 @@ class AgentHistory:
 
     def record_round(self, residuals: Residuals) -> None:
         slots = residuals.agent_indexes % self._capacity
-        for column, values in zip(self._table, self._add_residuals(residuals), strict=True):
+        sums = self._add_residuals(residuals)
+        for column, values in zip(self._table, sums._replace(rows=_saturate_rows(sums.rows)), strict=True):
             column[slots] = values
         self._owners[slots] = residuals.agent_indexes
         earlier_slots = self._recent_slots[~np.isin(self._recent_slots, slots)]
@@ -100,7 +107,7 @@ class AgentHistory:
         """Replace each sum by its best linear prediction in the next block, sum @ transition."""
         slots, rows = np.flatnonzero(self._owners >= 0), self._table.rows
         for chunk in np.array_split(slots, 1 + len(slots) // _MAX_SAMPLE_SIZE):
-            rows[chunk] = rows[chunk].astype(np.float32) @ transition
+            rows[chunk] = _saturate_rows(rows[chunk].astype(np.float32) @ transition)
 
     def update_tests(self, noise: NoiseModel, rng: np.random.Generator) -> None:
         """Search the most recently seen agents for coalitions."""

@@ -6,13 +6,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.corrective import has_correctable_signal, take_corrective_steps
 from fleetgrad.learning.curvature import shorten_overshooting_step
-from fleetgrad.learning.defence import Defence, NoDefence, RoundRecord
+from fleetgrad.learning.defence import Defence, FilterDefence, NoDefence, RoundRecord
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.repair import aggregate_with_repair
@@ -22,7 +22,7 @@ from fleetgrad.learning.schedule import (
     decode_optimizer_state,
     encode_optimizer_state,
 )
-from fleetgrad.learning.sparse_rewards import are_mostly_zero, compute_exploration_step
+from fleetgrad.learning.sparse_rewards import compute_exploration_step, find_zero_gradients
 from fleetgrad.learning.staleness import choose_knots, compute_step_cosine, correct_staleness
 from fleetgrad.learning.trust_region import TrustRegion
 from fleetgrad.policy.basis import BlockBasis
@@ -56,7 +56,7 @@ class NaturalGradientLearner:
                 f"coefficients; algorithm={config.algorithm!r} supports at most {MAX_BLOCK_SIZE}"
             )
         self._config, self._basis, self._task, self._seed = config, basis, task, seed
-        self._defence = Defence(config, basis.spec.block_size) if is_defended else NoDefence()
+        self._defence: Defence = FilterDefence(config, basis.spec.block_size) if is_defended else NoDefence()
         self._context_key: tuple[int, int, bytes, bytes] | None = None
         self._reference: Reference | None = None
         self._schedule = Schedule()
@@ -76,7 +76,8 @@ class NaturalGradientLearner:
             return StepResult(np.ones(len(batch.gradients), bool), no_change, pause_reason=_NON_FINITE_REASON)
         lags = context.parent_version - batch.base_versions
         median_lag = int(np.median(lags))
-        gradients, weights = self._treat_staleness(reference, batch.gradients, lags)
+        is_zero = find_zero_gradients(batch.gradients, reference.metric)
+        gradients, weights = self._treat_staleness(reference, batch.gradients, is_zero, lags)
 
         rng = np.random.default_rng([self._seed, context.parent_version, 1])
         filtered = aggregate_with_repair(
@@ -99,19 +100,19 @@ class NaturalGradientLearner:
             and median_lag <= SHORT_LAG
         )
         step_size = self._schedule.get_step_size(config, median_lag)
-        values, step_count = take_corrective_steps(
-            aggregate.mean,
-            metric,
-            reference.rollouts.compute_gradients,
-            rate=step_size / reference.gradient_scale,
-            max_increment_divergence=config.max_increment_divergence,
-            max_step_count=config.corrective_steps if is_correctable else 0,
-        )
         region = TrustRegion(config, self._basis, reference, median_lag, self._memory.rounding_error)
-        cosine, curvature = None, 0.0
-        if are_mostly_zero(batch.gradients, reference.metric):
+        cosine, curvature, step_count = None, 0.0, 0
+        if is_zero.mean() > 0.5:  # a minority cannot cause this, but could have sent all of the other rows
             step = region.limit_step(compute_exploration_step(reference))
         else:
+            values, step_count = take_corrective_steps(
+                aggregate.mean,
+                metric,
+                reference.rollouts.compute_gradients,
+                rate=step_size / reference.gradient_scale,
+                max_increment_divergence=config.max_increment_divergence,
+                max_step_count=config.corrective_steps if is_correctable else 0,
+            )
             step = region.limit_step(values)
             step, curvature = shorten_overshooting_step(reference, region, metric, aggregate.mean, step)
             if 2 * median_lag < self._schedule.step_index:
@@ -120,7 +121,7 @@ class NaturalGradientLearner:
         schedule = self._schedule.advance_step(config, cosine, median_lag)
         schedule = schedule.record_curvature(curvature, median_lag)
         memory = _Memory(step.rounding_error, filtered.covariance, aggregate.record)
-        state = self._store_memory(schedule, memory, step.delta.tobytes() + filtered.norms.tobytes())
+        state = self._store_memory(schedule, memory, step.delta.tobytes() + aggregate.norms.tobytes())
         diagnostics = {
             "norm_ratio": filtered.norm_ratio,
             "metric_repaired": float(metric is not reference.metric),
@@ -134,11 +135,11 @@ class NaturalGradientLearner:
         return StepResult(aggregate.accepted, step.delta, state, diagnostics=diagnostics)
 
     def _treat_staleness(
-        self, reference: Reference, gradients: FloatArray, lags: IntArray
+        self, reference: Reference, gradients: FloatArray, is_zero: BoolArray, lags: IntArray
     ) -> tuple[FloatArray, FloatArray]:
         """Return the gradients at the reference policy, and a weight in [0, 1] for each."""
         if self._config.staleness == "control_variate":
-            return correct_staleness(reference, gradients, lags, self._schedule.curvature)
+            return correct_staleness(reference, gradients, is_zero, lags, self._schedule.curvature)
         max_lag = np.median(lags) if self._config.staleness == "discard" else np.inf
         return gradients, (lags <= max_lag).astype(np.float32)
 
@@ -150,9 +151,11 @@ class NaturalGradientLearner:
             return self._reference
         self._schedule, memory = self._load_memory(context.optimizer_state)
         rng = np.random.default_rng([self._seed, context.parent_version, 0])
-        previous, self._reference, self._context_key = self._reference, None, None
+        # If this call fails, `_reference` stays: the defence's state is still in that reference's block.
+        previous, self._context_key = self._reference, None
+        is_rotation = previous is not None and previous.context.block_index != context.block_index
         with ThreadPoolExecutor(1) as executor:  # the defence needs the reference only after a rotation
-            preparation = executor.submit(self._prepare_defence, memory, rng.spawn(1)[0])
+            preparation = executor.submit(self._prepare_defence, memory, is_rotation, rng.spawn(1)[0])
             try:
                 reference = Reference(
                     self._config, self._basis, self._task, context, self._schedule, previous, rng
@@ -161,17 +164,17 @@ class NaturalGradientLearner:
                 return None
             finally:
                 preparation.result()
-        if reference.transition is not None:
-            memory = _Memory()
+        self._reference, self._memory = reference, _Memory() if is_rotation else memory
+        if is_rotation:
             self._defence.prepare_round(reference.transition, rng)
         self._defence.check_exclusions(reference.measure_fixed_returns)
-        self._context_key, self._reference, self._memory = key, reference, memory
+        self._context_key = key
         return reference
 
-    def _prepare_defence(self, memory: _Memory, rng: np.random.Generator) -> None:
-        if memory.record is not None:
-            self._defence.record_round(memory.record)
-        self._defence.prepare_round(None, rng)
+    def _prepare_defence(self, memory: _Memory, is_rotation: bool, rng: np.random.Generator) -> None:
+        self._defence.record_round(memory.record)
+        if not is_rotation:
+            self._defence.prepare_round(None, rng)
 
     def _store_memory(self, schedule: Schedule, memory: _Memory, step_data: bytes) -> bytes:
         """Return the optimizer state that selects `memory`."""

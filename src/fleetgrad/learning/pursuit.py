@@ -117,8 +117,12 @@ def _pursue_groups(
     order = _rank_tests((scores - centers[:, None]) / scales[:, None])
     selected: list[int] = []
     for index in order:
-        if len(selected) < TEST_COUNT and not (units[selected] @ units[index] > _MAX_CORRELATION).any():
+        # Not `@`: OpenBLAS's AVX-512 sgemv for five columns computes on uninitialized stack memory in unused
+        # lanes. Its result is right, but a signalling NaN there makes NumPy warn of an invalid value.
+        if not (np.vecdot(units[selected], units[index]) > _MAX_CORRELATION).any():
             selected.append(index)
+        if len(selected) == TEST_COUNT:
+            break
     combinations = units[selected] @ whitening / scales[selected, None]
     return combinations, combinations @ coordinates.mean(axis=1) + (centers / scales)[selected]
 

@@ -28,7 +28,7 @@ _OBSOLETE_DIVERGENCE = 0.02
 
 
 class Reference:
-    """`previous` is the reference of the step that produced the parent, if this process computed it.
+    """`previous` is the last reference that this process built, usually that of the version before.
 
     Raises `FloatingPointError` if the simulator's observations are not finite.
     """

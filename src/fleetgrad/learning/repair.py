@@ -6,10 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.learning.concentration import compute_row_norms
 from fleetgrad.learning.defence import Aggregate
 from fleetgrad.learning.metric import Metric, update_covariance
 from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.rows import compute_row_norms
 
 _MAX_NORM_RATIO = 2.0
 """Above this result of `_compute_norm_ratio`, the simulator does not cover the fleet's states."""
@@ -22,14 +22,13 @@ class FilteredRound(NamedTuple):
     aggregate: Aggregate
     metric: Metric
     """The one that whitened `aggregate`: the reference's own, unless it was repaired."""
-    norms: FloatArray
     norm_ratio: float
     covariance: FloatArray | None
     """Of the fleet's gradients, for the next round."""
 
     @property
     def row_norm(self) -> float:
-        return max(float(np.median(self.norms)), self.metric.expected_norm / _MAX_NORM_RATIO)
+        return max(float(np.median(self.aggregate.norms)), self.metric.expected_norm / _MAX_NORM_RATIO)
 
 
 def aggregate_with_repair(
@@ -48,20 +47,20 @@ def aggregate_with_repair(
     """
     metric = reference.metric
     rows = metric.whiten_gradients(corrected)
-    norms = compute_row_norms(rows)
     norm_ratio = _compute_norm_ratio(metric, gradients, rows)
     is_repaired = may_repair and norm_ratio > _MAX_NORM_RATIO and len(rows) >= _MIN_ROW_COUNT
     if not is_repaired or covariance is None:
         aggregate = aggregate_rows(rows, metric.expected_norm)
         if is_repaired:
-            covariance = _update_fleet_covariance(None, gradients, norms, aggregate.accepted)
+            covariance = _update_fleet_covariance(None, gradients, aggregate.norms, aggregate.accepted)
         if not is_repaired or covariance is None:
-            return FilteredRound(aggregate, metric, norms, norm_ratio, covariance)
+            return FilteredRound(aggregate, metric, norm_ratio, covariance)
+    reference_norms = compute_row_norms(rows)
     metric = reference.create_metric(metric.fisher + covariance)
     rows = metric.whiten_gradients(corrected)
     aggregate = aggregate_rows(rows, metric.expected_norm)
-    covariance = _update_fleet_covariance(covariance, gradients, norms, aggregate.accepted)
-    return FilteredRound(aggregate, metric, compute_row_norms(rows), norm_ratio, covariance)
+    covariance = _update_fleet_covariance(covariance, gradients, reference_norms, aggregate.accepted)
+    return FilteredRound(aggregate, metric, norm_ratio, covariance)
 
 
 def _compute_norm_ratio(metric: Metric, gradients: FloatArray, rows: FloatArray) -> float:

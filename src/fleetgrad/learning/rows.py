@@ -11,6 +11,13 @@ from fleetgrad.arrays import FloatArray, IntArray
 _SAMPLING_MARGIN = 1.5
 
 
+def compute_row_norms(rows: FloatArray) -> FloatArray:
+    """Return each row's norm, or infinity if its square overflows."""
+    with np.errstate(over="ignore"):
+        norms: FloatArray = np.sqrt(np.vecdot(rows, rows))
+    return norms
+
+
 @dataclass(frozen=True)
 class ScaledRows:
     """The matrix whose row i is scales[i] * source[indexes[i]]. Each product is one pass over `source`."""
@@ -18,19 +25,24 @@ class ScaledRows:
     source: FloatArray
     indexes: IntArray
     scales: FloatArray
+    source_norms: FloatArray | None = None
+    """The result of `compute_row_norms(source)`, if the caller has it. That saves a pass."""
 
     @classmethod
-    def from_scales(cls, source: FloatArray, scales: FloatArray) -> "ScaledRows":
+    def from_scales(
+        cls, source: FloatArray, scales: FloatArray, source_norms: FloatArray | None = None
+    ) -> "ScaledRows":
         """Keep the rows of `source` whose scale is positive."""
         indexes = np.flatnonzero(scales > 0)
-        return cls(source, indexes, scales[indexes].astype(np.float32))
+        return cls(source, indexes, scales[indexes].astype(np.float32), source_norms)
 
     def __len__(self) -> int:
         return len(self.indexes)
 
     @cached_property
     def mean(self) -> FloatArray:
-        return self.combine_rows(np.full(len(self), 1 / len(self)))
+        """Zero if there is no row."""
+        return self.combine_rows(np.ones(len(self)) / len(self))
 
     def project_rows(self, directions: FloatArray) -> FloatArray:
         """Return directions @ rows^T, for one direction or a matrix with one direction per row."""
@@ -46,8 +58,8 @@ class ScaledRows:
     @cached_property
     def squared_deviations(self) -> FloatArray:
         """The squared distance of each row from the mean."""
-        with np.errstate(over="ignore"):
-            squared_norms = np.vecdot(self.source, self.source)[self.indexes] * self.scales**2
+        norms = compute_row_norms(self.source) if self.source_norms is None else self.source_norms
+        squared_norms = (norms[self.indexes] * self.scales) ** 2
         deviations: FloatArray = squared_norms - 2 * self.project_rows(self.mean) + self.mean @ self.mean
         return deviations
 

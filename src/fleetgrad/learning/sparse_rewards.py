@@ -2,18 +2,19 @@
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
-from fleetgrad.learning.concentration import compute_row_norms
+from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.rows import compute_row_norms
 
 _DIVERGENCE = 0.3
 _ZERO_NORM_RATIO = 1e-3
 
 
-def are_mostly_zero(gradients: FloatArray, metric: Metric) -> bool:
-    """The few nonzero `gradients` then cannot be told from adversaries'. A minority cannot cause this."""
-    return bool(np.median(compute_row_norms(gradients)) <= _ZERO_NORM_RATIO * metric.fisher.trace() ** 0.5)
+def find_zero_gradients(gradients: FloatArray, metric: Metric) -> BoolArray:
+    """Mark the gradients of agents that saw no reward. The encoding's dither makes them only nearly zero."""
+    is_zero: BoolArray = compute_row_norms(gradients) <= _ZERO_NORM_RATIO * metric.fisher.trace() ** 0.5
+    return is_zero
 
 
 def compute_exploration_step(reference: Reference) -> FloatArray:

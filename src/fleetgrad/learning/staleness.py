@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.schedule import SHORT_LAG
@@ -15,7 +15,7 @@ _TRUSTED_DIVERGENCE = 0.03
 
 
 def correct_staleness(
-    reference: Reference, gradients: FloatArray, lags: IntArray, curvature: float
+    reference: Reference, gradients: FloatArray, is_zero: BoolArray, lags: IntArray, curvature: float
 ) -> tuple[FloatArray, FloatArray]:
     """Return `gradients` plus a control variate for the change since each one's base, and a weight per row.
 
@@ -27,7 +27,7 @@ def correct_staleness(
 
     strengths = max(curvature, _MIN_CURVATURE) * reference.gradient_scale * lags / (lags + SHORT_LAG)
     corrected = interpolate_by_lag(reference.compute_displacement, lags)
-    strengths *= gradients.any(axis=1)  # a zero gradient saw no reward to differ by, at any version
+    strengths[is_zero] = 0  # a zero gradient saw no reward to differ by, at any version
     corrected *= -strengths.astype(np.float32)[:, None]
     corrected += gradients
     return corrected, compute_relevance_weights(interpolate_by_lag(compute_distance, lags) ** 2)

@@ -6,6 +6,8 @@ a coalition does not lower the simulator's return, and excluding those buildings
 
 from collections.abc import Callable
 
+import numpy as np
+
 from fleetgrad.arrays import FloatArray
 
 _MIN_EXCLUDED_FRACTION = 0.04
@@ -31,6 +33,10 @@ class ExclusionWatchdog:
         self._best_returns: FloatArray | None = None
         self._round_count = 0
 
+    def reset_baseline(self) -> None:
+        """Call when the policy changed by another cause than this learner's step, such as a rollback."""
+        self._best_returns = None
+
     def check_round(self, excluded_fraction: float, measure_returns: Callable[[], FloatArray]) -> None:
         """`measure_returns` runs the same simulator episodes each time, under the current policy.
 
@@ -44,6 +50,8 @@ class ExclusionWatchdog:
         if self._round_count % _INTERVAL_ROUNDS or excluded_fraction < _MIN_EXCLUDED_FRACTION:
             return
         best_returns, returns = self._best_returns, measure_returns()
+        if not np.isfinite(returns).all():  # as a baseline, NaN would fail every later comparison
+            return
         if best_returns is not None and _has_fallen(best_returns, returns):
             self.is_suspended, self._best_returns, self._round_count = not self.is_suspended, returns, 0
         elif best_returns is None or returns.mean() > best_returns.mean():
