@@ -9,6 +9,7 @@ from fleetgrad.coordinator.updates import UpdateSource
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Query, RefusalReason
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.service import GatewayService
+from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 from tests.coordinator.harness import SERVER_PRIVATE_KEY, Coordinator
@@ -37,18 +38,23 @@ class Worker:
         self.follower = ArchiveFollower(path)
         self.service = GatewayService(self.follower, self.log, SERVER_PRIVATE_KEY)
 
-    def send_request(self, **fields):
+    def send_request(self, receive=None, **fields):
         replies, client = [], self.client
 
         def record_replies(datagrams):
             replies.extend(client.open(datagrams))
             self.replies += client.open(datagrams)
 
-        self.service.receive_datagram(client.seal(client.encode(**fields)), "host", record_replies, True)
+        receive = receive or self.service.receive_datagram
+        receive(client.seal(client.encode(**fields)), "host", record_replies, True)
         return replies
 
     async def confirm_head(self):
         (await self.log.confirmations.get()).set_result(self.coordinator.state.head_index)
+
+    async def confirm_heads(self):
+        while True:
+            await self.confirm_head()
 
     @contextlib.asynccontextmanager
     async def run_service(self):
@@ -129,6 +135,62 @@ def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
         assert (failed_replies, replies[0].part.target_version) == ([], 0)
 
     monkeypatch.setattr(Gateway, "answer", answer_with_defect)
+    asyncio.run(run_test())
+
+
+def test_request_with_a_session_passes_waiting_first_contacts(worker):
+    async def run_test():
+        worker.send_request()
+        replies = []
+        for client in reversed(worker.coordinator.clients):
+            worker.client = client
+            replies.append(worker.send_request(worker.service.admission.receive_datagram))
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await await_condition(lambda: all(replies))
+        assert worker.replies[1:] == [reply for [reply] in [replies[-1], *replies[:-1]]]  # cookies differ
+
+    asyncio.run(run_test())
+
+
+def test_full_queue_of_first_contacts_drops_only_further_first_contacts(worker, monkeypatch):
+    async def run_test():
+        receive, drops = worker.service.admission.receive_datagram, []
+        online_client, queued_client, dropped_client = worker.coordinator.clients[:3]
+        worker.send_request()
+        worker.client = queued_client
+        queued_replies = worker.send_request(receive, fetch=Fetch(0))
+        receive(dropped_client.seal(dropped_client.encode()), "host", drops.append, True)
+        assert drops == [[]]
+        worker.client = online_client
+        online_replies = worker.send_request(receive, fetch=Fetch(0))
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await await_condition(lambda: queued_replies and online_replies)
+        assert (queued_replies[0].part.target_version, online_replies[0].part.target_version) == (0, 0)
+
+    monkeypatch.setattr("fleetgrad.server.gateway.admission.MAX_FIRST_CONTACTS", 1)
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("method_name", ["receive", "answer"])
+def test_other_tasks_run_between_slow_admissions_and_answers(worker, monkeypatch, method_name):
+    method, events = getattr(Gateway, method_name), []
+
+    def call_slowly(*arguments):
+        events.append("request")
+        asyncio.get_running_loop().call_soon(events.append, "other task")
+        time.sleep(SLICE_SECONDS)
+        method(*arguments)
+
+    async def run_test():
+        for client in worker.coordinator.clients:
+            worker.client = client
+            worker.send_request(receive)
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await await_condition(lambda: len(events) == 2 * len(worker.coordinator.clients))
+        assert events == ["request", "other task"] * len(worker.coordinator.clients)
+
+    receive = worker.service.admission.receive_datagram if method_name == "receive" else None
+    monkeypatch.setattr(Gateway, method_name, call_slowly)
     asyncio.run(run_test())
 
 

@@ -1,11 +1,13 @@
 import asyncio
 import contextlib
 import socket
+import time
 
 import pytest
 
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
 from fleetgrad.server.gateway.http import HttpTransport
+from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
 from fleetgrad.server.gateway.udp import serve_udp
 from tests.server.harness import await_condition, find_free_port, run_in_background
 
@@ -134,6 +136,27 @@ def test_udp_replies_to_the_sender_and_keeps_an_oversized_datagram_oversized():
                 for size, expected_reply in ((MAX_DATAGRAM_SIZE, b"False"), (9000, b"True")):
                     client.sendto(bytes(size), (HOST, port))
                     assert await loop.sock_recv(client, 100) == expected_reply + b" 127.0.0.1 False"
+
+    asyncio.run(run_test())
+
+
+def test_other_tasks_run_between_slow_datagrams():
+    events = []
+
+    def receive(datagram, host, send, has_connection):
+        events.append("datagram")
+        asyncio.get_running_loop().call_soon(events.append, "other task")
+        time.sleep(SLICE_SECONDS)
+
+    async def run_test():
+        port = find_free_port(socket.SOCK_DGRAM)
+        async with run_in_background(serve_udp(HOST, port, receive)):
+            await asyncio.sleep(0)  # the server binds in its first step
+            with socket.socket(type=socket.SOCK_DGRAM) as client:
+                for _ in range(5):
+                    client.sendto(b"request", (HOST, port))
+            await await_condition(lambda: len(events) == 10)
+        assert events == ["datagram", "other task"] * 5
 
     asyncio.run(run_test())
 

@@ -73,6 +73,13 @@ class Gateway:
         """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
         self._responder = Responder(committed, server_private_key, self.counters)
 
+    def is_first_contact(self, datagram: bytes) -> bool:
+        """Return True if `receive` would have to look up the sender and derive its keys."""
+        try:
+            return read_agent_id(datagram) not in self._sessions
+        except EnvelopeError:
+            return False
+
     def receive(
         self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False
     ) -> None:

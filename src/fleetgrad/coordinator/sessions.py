@@ -79,6 +79,9 @@ class SessionCache:
         self._public_key = derive_public_key(server_private_key)
         self._sessions: OrderedDict[int, Session] = OrderedDict()
 
+    def __contains__(self, agent_id: int) -> bool:
+        return agent_id in self._sessions
+
     def get_session(self, agent_id: int) -> Session:
         """Raises EnvelopeError if `agent_id` is not enrolled."""
         session = self._sessions.get(agent_id)

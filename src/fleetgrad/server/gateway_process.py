@@ -17,14 +17,15 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
     follower = ArchiveFollower(config.archive_path)
     async with open_commit_log(config) as log:
         service = GatewayService(follower, log, load_server_private_key(config))
-        http_transport = HttpTransport(service.receive_datagram, raise_connection_limit())
+        receive = service.admission.receive_datagram
+        http_transport = HttpTransport(receive, raise_connection_limit())
         async with (
             serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(follower.poll_archive())
             tasks.create_task(service.serve_batches())
-            tasks.create_task(serve_udp(config.listen_host, address.agent_udp_port, service.receive_datagram))
+            tasks.create_task(serve_udp(config.listen_host, address.agent_udp_port, receive))
             tasks.create_task(http_transport.serve_connections(config.listen_host, address.agent_http_port))
 
 

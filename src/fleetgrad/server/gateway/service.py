@@ -14,8 +14,10 @@ from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
 from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.gateway.admission import AdmissionQueue
 from fleetgrad.server.gateway.fair_queue import FairQueue, charge_device, charge_immediate_answer, is_in_debt
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, STATUS_PATH, CandidateQuery, GatewayStatus
+from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 CONFIRMATION_INTERVAL_SECONDS = 0.1
@@ -29,8 +31,6 @@ QUORUM_TIMEOUT_SECONDS = 1.5
 ARCHIVE_TIMEOUT_SECONDS = 1.0
 MAX_QUEUE_SECONDS = 5.0
 """An expensive request that has waited this long is refused as `OVERLOADED`."""
-_ANSWERS_PER_ITERATION = 256
-_QUEUE_SLICE_SECONDS = 0.002
 _QUEUE_SHARE = 0.5
 """Of the worker's time, for the expensive requests of all devices together."""
 
@@ -42,6 +42,8 @@ class GatewayService:
         self._follower = follower
         self._log = log
         self._gateway = Gateway(follower.archive, server_private_key)
+        self.admission = AdmissionQueue(self._gateway, self.receive_datagram)
+        """The transports deliver datagrams here."""
         self._time_scale = follower.state.config.time_scale
         self._has_requests = asyncio.Event()
         self._queue = FairQueue()
@@ -69,6 +71,7 @@ class GatewayService:
 
     async def serve_batches(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.admission.admit_first_contacts())
             tasks.create_task(self._confirm_batches())
             tasks.create_task(self._serve_queue())
 
@@ -83,7 +86,8 @@ class GatewayService:
             await asyncio.sleep(start_time + interval_seconds - time.monotonic())
             if self._refusal_reason is None:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._has_requests.wait(), IDLE_CONFIRMATION_INTERVAL_SECONDS)
+                    async with asyncio.timeout(IDLE_CONFIRMATION_INTERVAL_SECONDS):
+                        await self._has_requests.wait()
 
     async def _serve_batch(self) -> None:
         # The batch is fixed first: a confirmation that started before a request says nothing about it.
@@ -99,16 +103,16 @@ class GatewayService:
             batch += self._gateway.take_unconfirmed() + self._gateway.take_waiting()
             self._gateway.refuse(batch + self._queue.take_expired(math.inf), reason)
             return
-        for offset in range(0, len(batch), _ANSWERS_PER_ITERATION):
-            now = self._get_fleet_time()
-            for exchange in batch[offset : offset + _ANSWERS_PER_ITERATION]:
-                if self._gateway.is_routine(exchange) and not is_in_debt(exchange.session, now):
-                    cpu_seconds = self._answer_exchange(exchange)
-                    charge_immediate_answer(exchange.session, cpu_seconds, now)
-                else:
-                    self._queue.add_exchange(exchange, now)
-                    self._has_queued_exchanges.set()
-            await asyncio.sleep(0)  # lets the sockets and the learner's query run during a burst
+        time_slice, now = TimeSlice(), self._get_fleet_time()
+        for exchange in batch:
+            if time_slice.is_expired:
+                await asyncio.sleep(0)
+                time_slice, now = TimeSlice(), self._get_fleet_time()
+            if self._gateway.is_routine(exchange) and not is_in_debt(exchange.session, now):
+                charge_immediate_answer(exchange.session, self._answer_exchange(exchange), now)
+            else:
+                self._queue.add_exchange(exchange, now)
+                self._has_queued_exchanges.set()
 
     async def _serve_queue(self) -> None:
         while True:
@@ -116,7 +120,7 @@ class GatewayService:
             now, slice_seconds = self._get_fleet_time(), 0.0
             expired = self._queue.take_expired(now - MAX_QUEUE_SECONDS * self._time_scale)
             self._gateway.refuse(expired, RefusalReason.OVERLOADED)
-            while self._queue and slice_seconds < _QUEUE_SLICE_SECONDS:
+            while self._queue and slice_seconds < SLICE_SECONDS:
                 exchange = self._queue.take_next()
                 cpu_seconds = self._answer_exchange(exchange)
                 charge_device(exchange.session, cpu_seconds, now)

@@ -8,10 +8,10 @@ from typing import Any
 
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
 from fleetgrad.server.gateway.sockets import Receive, bind_shared_socket
+from fleetgrad.server.gateway.time_slice import TimeSlice
 
 BUFFER_BYTES = 16 << 20
 """Room for several thousand agents that retry at once. Linux caps it at net.core.rmem_max."""
-_DATAGRAMS_PER_ITERATION = 256
 _IP_PKTINFO = 8
 """Linux's value. The `socket` module has it only from Python 3.12."""
 _CONTROL_BUFFER_SIZE = socket.CMSG_SPACE(20)  # struct in6_pktinfo, the larger of the two
@@ -41,8 +41,9 @@ async def serve_udp(host: str, port: int, receive: Receive) -> None:
                 udp_socket.sendmsg((datagram,), control, 0, address)
 
     def read_datagrams() -> None:
+        time_slice = TimeSlice()
         try:
-            for _ in range(_DATAGRAMS_PER_ITERATION):
+            while not time_slice.is_expired:
                 # The extra byte distinguishes an oversized datagram from a full one.
                 datagram, messages, _, address = udp_socket.recvmsg(
                     MAX_DATAGRAM_SIZE + 1, _CONTROL_BUFFER_SIZE
