@@ -44,6 +44,8 @@ class Replica:
         self.log = MemoryLog(self.coordinator.archive)
         self.learner = CountingLearner()
         self.election = SimpleNamespace(is_leader=True)
+        self.late_count = 0
+        """How many of the candidates come from a gateway that answers late."""
         self._follower = ArchiveFollower(path)
         self.mirror = PendingMirror(self._follower.archive, SERVER_PRIVATE_KEY)
         self._service = service.LearnerService(
@@ -51,7 +53,10 @@ class Replica:
         )
 
     async def collect_candidates(self, state):
-        return self.coordinator.list_candidates()
+        return self.coordinator.list_candidates()[self.late_count :]
+
+    async def collect_late_candidates(self, timeout_seconds):
+        return self.coordinator.list_candidates()[: self.late_count]
 
     def close_rounds(self, round_count=1):
         async def run_service():
@@ -130,6 +135,13 @@ def test_stalled_step_times_out(replica, monkeypatch):
         release.set()
 
 
+@pytest.mark.parametrize(("late_count", "expected_row_count"), [(1, 4), (5, 5)])
+def test_late_gateways_are_awaited_only_if_the_round_would_pause(replica, late_count, expected_row_count):
+    replica.late_count = late_count
+    first_round = replica.close_rounds()[0]
+    assert (first_round.pause_reason, first_round.row_count) == ("", expected_row_count)
+
+
 def test_submissions_of_a_lost_gateway_are_applied_once_from_the_mirror(replica):
     replica.mirror.add_candidates(0, replica.coordinator.list_candidates())
     for agent_index in (1, 2):
@@ -181,4 +193,27 @@ def test_collector_proceeds_without_dead_and_frozen_gateways_and_returns_to_a_re
             is_thawed.set()
             await wait_for_agents({1, 2})
 
+    asyncio.run(run_test())
+
+
+def test_collector_awaits_a_late_gateway_but_not_one_whose_last_request_timed_out(monkeypatch):
+    state = Coordinator().state
+    responses = asyncio.Queue()
+
+    async def fetch_candidates(session, url, query):
+        if (response := await responses.get()) is None:
+            raise TimeoutError
+        return response
+
+    async def run_test():
+        collector = candidates.CandidateCollector(None, ["gateway"])
+        late_results = []
+        for response in (["first"], None, ["after the timeout"], ["recovered"]):
+            assert await collector.collect_candidates(state) == []
+            responses.put_nowait(response)
+            late_results.append(await collector.collect_late_candidates(60))
+            await await_condition(responses.empty)
+        assert late_results == [["first"], [], [], ["recovered"]]
+
+    monkeypatch.setattr(candidates, "fetch_candidates", fetch_candidates)
     asyncio.run(run_test())

@@ -39,13 +39,17 @@ class CandidateCollector:
     """Waits for each worker according to its last response time.
 
     A frozen worker delays one round, not every round. A slow worker misses one round, and is then given
-    twice the time that it needed. Submissions that miss a round stay pending.
+    twice the time that it needed. Submissions that miss a round stay pending. If the round cannot do
+    without them, the caller waits longer with `collect_late_candidates`.
     """
 
     def __init__(self, session: aiohttp.ClientSession, gateway_urls: Iterable[str]) -> None:
         self._session = session
         self._wait_seconds = dict.fromkeys(gateway_urls, DEFAULT_WAIT_SECONDS)
         self._requests: set[asyncio.Task[list[Candidate]]] = set()
+        self._late_requests: list[asyncio.Task[list[Candidate]]] = []
+        self._timed_out_urls: set[str] = set()
+        """The workers that did not answer their last request even within `MAX_WAIT_SECONDS`."""
 
     async def collect_candidates(self, state: State) -> list[Candidate]:
         query = CandidateQuery(state.slot_span, state.active_block)
@@ -58,23 +62,34 @@ class CandidateCollector:
             self._requests.add(request)  # a late request keeps running, to measure the response time
             request.add_done_callback(self._requests.discard)
             await asyncio.wait([request], timeout=max(start_time + wait_seconds[url] - time.monotonic(), 0))
-        candidates = []
+        candidates, self._late_requests = [], []
         for url, request in requests.items():
             if request.done():
                 candidates += request.result()
             else:
                 self._record_failure(url, f"no response within {wait_seconds[url]:.2f} s")
+                if url not in self._timed_out_urls:
+                    self._late_requests.append(request)
         return candidates
+
+    async def collect_late_candidates(self, timeout_seconds: float) -> list[Candidate]:
+        """Wait for the responses that the last `collect_candidates` left out, except from frozen workers."""
+        requests, self._late_requests = self._late_requests, []
+        if requests:
+            await asyncio.wait(requests, timeout=timeout_seconds)
+        return [candidate for request in requests if request.done() for candidate in request.result()]
 
     async def _fetch_timed_candidates(self, url: str, query: CandidateQuery) -> list[Candidate]:
         start_time = time.monotonic()
         try:
             candidates = await fetch_candidates(self._session, url, query)
         except TimeoutError:
+            self._timed_out_urls.add(url)
             return []
         except FETCH_ERRORS as error:
             self._record_failure(url, f"{type(error).__name__}: {error}")
             return []
+        self._timed_out_urls.discard(url)
         response_seconds = time.monotonic() - start_time
         self._wait_seconds[url] = min(max(2 * response_seconds, DEFAULT_WAIT_SECONDS), MAX_WAIT_SECONDS)
         return candidates

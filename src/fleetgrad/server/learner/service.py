@@ -8,6 +8,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment, Round
+from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -20,6 +21,8 @@ from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
 MIN_STEP_TIMEOUT_SECONDS = 30.0
 APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
+LATE_WAIT_SHARE = 0.1
+"""Of a round: how much longer late gateways are awaited if the round would pause without them."""
 
 logger = logging.getLogger(__name__)
 
@@ -74,11 +77,12 @@ class LearnerService:
         candidates = await self._collector.collect_candidates(pulled_state)
         candidates += self._mirror.list_candidates(pulled_state)
         pull_end_time = time.monotonic()
-        timeout_seconds = max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(pulled_state))
-        try:
-            state, body = await asyncio.wait_for(self._worker.close_round(candidates), timeout_seconds)
-        except TimeoutError as error:
-            raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
+        state, body = await self._compute_round(candidates)
+        if body.pause_reason.startswith("too_few_"):
+            wait_seconds = LATE_WAIT_SHARE * get_round_wall_seconds(state)
+            if late_candidates := await self._collector.collect_late_candidates(wait_seconds):
+                pull_end_time = time.monotonic()
+                state, body = await self._compute_round(candidates + late_candidates)
         step_end_time = time.monotonic()
         self._follower.refresh_state()
         if (state.slot_span, state.active_block) != (pulled_state.slot_span, pulled_state.active_block):
@@ -95,6 +99,14 @@ class LearnerService:
             "close_to_commit_seconds": round(time.monotonic() - close_time, 4),
         }
         logger.info("committed a round", extra={"fields": fields})
+
+    async def _compute_round(self, candidates: list[Candidate]) -> tuple[State, Round]:
+        timeout_seconds = max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await self._worker.close_round(candidates)
+        except TimeoutError as error:
+            raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
 
     async def _commit_round(self, election: Election, parent: State, body: Round) -> bool:
         """Append `body` after `parent`, or after later entries that cannot have changed it."""
