@@ -1,6 +1,9 @@
-"""Array type aliases."""
+"""Array type aliases, and row-wise work on large matrices."""
 
-from typing import Any, TypeAlias
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,3 +11,25 @@ from numpy.typing import NDArray
 FloatArray: TypeAlias = NDArray[np.floating[Any]]
 IntArray: TypeAlias = NDArray[np.integer[Any]]
 BoolArray: TypeAlias = NDArray[np.bool_]
+Result = TypeVar("Result")
+
+MAX_SERIAL_ROW_COUNT = 4096
+_CHUNK_ROW_COUNT = 512
+"""The temporaries of a chunk stay in the cache, and the allocator reuses them without page faults."""
+_MAX_THREAD_COUNT = 8
+
+
+def process_row_chunks(process_chunk: Callable[[slice], Result], row_count: int) -> list[Result]:
+    """Call `process_chunk` on slices that partition the rows, in threads above MAX_SERIAL_ROW_COUNT."""
+    if row_count <= MAX_SERIAL_ROW_COUNT:
+        return [process_chunk(slice(0, row_count))]
+    chunks = [slice(start, start + _CHUNK_ROW_COUNT) for start in range(0, row_count, _CHUNK_ROW_COUNT)]
+    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "rows") as executor:
+        return list(executor.map(process_chunk, chunks))
+
+
+def compute_rows(compute_chunk: Callable[[slice], FloatArray], row_count: int, width: int) -> FloatArray:
+    """Return the float32 matrix whose rows `compute_chunk` gives for each slice."""
+    rows = np.empty((row_count, width), np.float32)
+    process_row_chunks(lambda chunk: np.copyto(rows[chunk], compute_chunk(chunk)), row_count)
+    return rows

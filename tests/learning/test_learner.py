@@ -13,7 +13,7 @@ from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.paired_rollouts import PairedRollouts
 from fleetgrad.learning.schedule import Schedule, decode_optimizer_state
-from fleetgrad.learning.staleness import compute_relevance_weights, interpolate_by_lag
+from fleetgrad.learning.staleness import compute_knot_weights, compute_relevance_weights
 from fleetgrad.learning.watchdog import ExclusionWatchdog
 from fleetgrad.policy.network import select_actions
 from fleetgrad.policy.quantizer import decode_gradients, encode_gradient
@@ -240,10 +240,9 @@ def test_oversized_block_is_refused_with_its_size():
 
 
 def test_interpolation_is_exact_for_linear_values_and_reads_few_lags():
-    requested = []
-    values = interpolate_by_lag(lambda lag: requested.append(lag) or 3.0 * lag, np.arange(22))
-    np.testing.assert_allclose(values, 3 * np.arange(22), rtol=1e-6)
-    assert requested == [0, 1, 2, 4, 8, 16, 21]
+    knots, weights = compute_knot_weights(np.arange(22))
+    np.testing.assert_allclose(weights @ knots, np.arange(22), rtol=1e-6)
+    assert knots == [0, 1, 2, 4, 8, 16, 21]
 
 
 def test_freshness_earns_no_more_weight_than_the_median():

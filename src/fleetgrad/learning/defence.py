@@ -236,7 +236,7 @@ class FilterDefence:
         trust = _normalize_trust(trust)
         norm_weights = filtered.scales[tested.indexes] / tested.scales
         is_noise = (trust[tested.indexes] > _MIN_NOISE_TRUST) & (norm_weights > 0)
-        noise_rows = residuals.rows[is_noise] * norm_weights[is_noise, None]
+        noise_rows = ScaledRows.from_scales(residuals.rows, norm_weights * is_noise).copy_rows()
         return RoundRecord(
             agent_indexes,
             evidence,

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import FloatArray, IntArray, process_row_chunks
 from fleetgrad.learning.pursuit import SIGNAL_TOLERANCE, TAIL_START, TEST_COUNT, find_group_tests
 from fleetgrad.learning.residuals import NoiseModel, Residuals
 from fleetgrad.learning.rows import ScaledRows
@@ -88,18 +88,30 @@ class AgentHistory:
 
     def compute_weights(self, residuals: Residuals) -> FloatArray:
         """Return a weight in (0, 1] per row, from the agent's history including that row. Stores nothing."""
-        sums = self._add_residuals(residuals)
-        ratios = np.maximum(self._compute_scores(sums) / self._limits, 1)
-        group_weights = (ratios**-self._exponents).min(axis=0, initial=1)
-        weights: FloatArray = np.minimum(group_weights, sums.compute_repetition_weights())
-        return weights
+
+        def compute_chunk_weights(chunk: slice) -> FloatArray:
+            sums = self._add_residuals(residuals.select_rows(chunk))
+            ratios = np.maximum(self._compute_scores(sums) / self._limits, 1)
+            group_weights = (ratios**-self._exponents).min(axis=0, initial=1)
+            weights: FloatArray = np.minimum(group_weights, sums.compute_repetition_weights())
+            return weights
+
+        return np.concatenate(process_row_chunks(compute_chunk_weights, len(residuals.rows)))
 
     def record_round(self, residuals: Residuals) -> None:
         slots = residuals.agent_indexes % self._capacity
-        sums = self._add_residuals(residuals)
-        for column, values in zip(self._table, sums._replace(rows=_saturate_rows(sums.rows)), strict=True):
-            column[slots] = values
-        self._owners[slots] = residuals.agent_indexes
+        # The last agent of a shared slot takes it, so no two threads use the same slot.
+        unique_slots, reversed_indexes = np.unique(slots[::-1], return_index=True)
+
+        def store_chunk(chunk: slice) -> None:
+            selected = residuals.select_rows(len(slots) - 1 - reversed_indexes[chunk])
+            sums = self._add_residuals(selected)
+            sums = sums._replace(rows=_saturate_rows(sums.rows))
+            for column, values in zip(self._table, sums, strict=True):
+                column[unique_slots[chunk]] = values
+            self._owners[unique_slots[chunk]] = selected.agent_indexes
+
+        process_row_chunks(store_chunk, len(unique_slots))
         earlier_slots = self._recent_slots[~np.isin(self._recent_slots, slots)]
         self._recent_slots = np.concatenate([slots, earlier_slots])[: max(_MAX_SAMPLE_SIZE, len(slots))]
 

@@ -1,15 +1,17 @@
 """The Fisher metric of the active block, in which distance means change in behaviour."""
 
 import math
+from itertools import pairwise
 
 import numpy as np
 from scipy.linalg import cholesky, solve_triangular
 from scipy.linalg.blas import strmm
 from scipy.linalg.lapack import strtri
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, process_row_chunks
 
 _MIN_RIDGE = 1e-12
+_PANEL_WIDTH = 192
 _ROWS_PER_COEFFICIENT = 8
 _MIN_COVARIANCE_WEIGHT = 0.02
 
@@ -44,7 +46,21 @@ class Metric:
         """Whiten a vector, or each row of a matrix."""
         if gradients.ndim == 1:
             return self._inverse_factor @ gradients.astype(np.float32)
+        if len(gradients) > MAX_SERIAL_ROW_COUNT:
+            return self._whiten_in_threads(gradients)
         rows: FloatArray = strmm(1.0, self._inverse_factor, gradients.T, lower=True).T
+        return rows
+
+    def _whiten_in_threads(self, gradients: FloatArray) -> FloatArray:
+        """SciPy's `strmm` holds the GIL. NumPy's product releases it, and panels skip most of the zeros."""
+        rows, width = np.empty(gradients.shape, np.float32), gradients.shape[1]
+
+        def whiten_chunk(chunk: slice) -> None:
+            for start, end in pairwise([*range(0, width, _PANEL_WIDTH), width]):
+                panel = self._inverse_factor[start:end, :end]
+                np.matmul(gradients[chunk, :end], panel.T, out=rows[chunk, start:end])
+
+        process_row_chunks(whiten_chunk, len(rows))
         return rows
 
     def whiten_step(self, values: FloatArray) -> FloatArray:

@@ -9,7 +9,7 @@ from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.learning.defence import Aggregate
 from fleetgrad.learning.metric import Metric, update_covariance
 from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.rows import compute_row_norms
+from fleetgrad.learning.rows import ScaledRows, compute_row_norms
 
 _MAX_NORM_RATIO = 2.0
 """Above this result of `_compute_norm_ratio`, the simulator does not cover the fleet's states."""
@@ -86,4 +86,4 @@ def _update_fleet_covariance(
     if not accepted.any():
         return previous
     scales = np.minimum(np.median(norms) / np.maximum(norms[accepted], 1e-30), 1).astype(np.float32)
-    return update_covariance(previous, gradients[accepted] * scales[:, None])
+    return update_covariance(previous, ScaledRows(gradients, np.flatnonzero(accepted), scales).copy_rows())

@@ -19,6 +19,11 @@ class Residuals(NamedTuple):
     weights: FloatArray
     signal_norm: float
 
+    def select_rows(self, selection: slice | IntArray) -> "Residuals":
+        return Residuals(
+            self.agent_indexes[selection], self.rows[selection], self.weights[selection], self.signal_norm
+        )
+
 
 def compute_residuals(
     rows: ScaledRows, agent_indexes: IntArray, weights: FloatArray, trust: FloatArray
@@ -26,8 +31,7 @@ def compute_residuals(
     """Center on the mean that `trust` weights. Each array has an element for each row of `rows.source`."""
     weights = weights[rows.indexes]
     center_weights = trust[rows.indexes] * weights + 1e-9
-    residuals = rows.source[rows.indexes]
-    residuals *= rows.scales[:, None]
+    residuals = rows.copy_rows()
     residuals -= rows.combine_rows(center_weights / center_weights.sum())
     residuals *= weights[:, None]
     return Residuals(agent_indexes[rows.indexes], residuals, weights, rows.signal_norm)

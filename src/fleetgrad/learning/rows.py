@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import FloatArray, IntArray, compute_rows
 
 _SAMPLING_MARGIN = 1.5
 
@@ -43,6 +43,13 @@ class ScaledRows:
     def mean(self) -> FloatArray:
         """Zero if there is no row."""
         return self.combine_rows(np.ones(len(self)) / len(self))
+
+    def copy_rows(self) -> FloatArray:
+        return compute_rows(
+            lambda chunk: self.source[self.indexes[chunk]] * self.scales[chunk, None],
+            len(self),
+            self.source.shape[1],
+        )
 
     def project_rows(self, directions: FloatArray) -> FloatArray:
         """Return directions @ rows^T, for one direction or a matrix with one direction per row."""

@@ -1,10 +1,8 @@
 """Moves gradients from their base versions to the reference policy, with no importance weights."""
 
-from collections.abc import Callable
-
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_rows
 from fleetgrad.learning.metric import Metric
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.schedule import SHORT_LAG
@@ -26,11 +24,18 @@ def correct_staleness(
         return float(np.sqrt(reference.get_base_divergence(lag)))
 
     strengths = max(curvature, _MIN_CURVATURE) * reference.gradient_scale * lags / (lags + SHORT_LAG)
-    corrected = interpolate_by_lag(reference.compute_displacement, lags)
     strengths[is_zero] = 0  # a zero gradient saw no reward to differ by, at any version
-    corrected *= -strengths.astype(np.float32)[:, None]
-    corrected += gradients
-    return corrected, compute_relevance_weights(interpolate_by_lag(compute_distance, lags) ** 2)
+    knots, knot_weights = compute_knot_weights(lags)
+    displacements = np.array([reference.compute_displacement(lag) for lag in knots], np.float32)
+    distances = knot_weights @ np.array([compute_distance(lag) for lag in knots], np.float32)
+
+    def correct_chunk(chunk: slice) -> FloatArray:
+        corrected: FloatArray = knot_weights[chunk] @ displacements
+        corrected *= -strengths[chunk, None].astype(np.float32)
+        corrected += gradients[chunk]
+        return corrected
+
+    return compute_rows(correct_chunk, *gradients.shape), compute_relevance_weights(distances**2)
 
 
 def choose_knots(largest_lag: int) -> list[int]:
@@ -38,12 +43,11 @@ def choose_knots(largest_lag: int) -> list[int]:
     return sorted({0, largest_lag, *(2**exponent for exponent in range(largest_lag.bit_length()))})
 
 
-def interpolate_by_lag(compute_value: Callable[[int], FloatArray | float], lags: IntArray) -> FloatArray:
-    """Return one value per lag, linear between the knots, so that the cost is logarithmic in the lag."""
+def compute_knot_weights(lags: IntArray) -> tuple[list[int], FloatArray]:
+    """Return logarithmically many knots, and per lag the weights that interpolate linearly between them."""
     knots = choose_knots(int(lags.max()))
     weights = np.array([np.interp(lags, knots, indicator) for indicator in np.eye(len(knots))], np.float32)
-    values: FloatArray = weights.T @ np.array([compute_value(lag) for lag in knots], np.float32)
-    return values
+    return knots, weights.T
 
 
 def compute_relevance_weights(divergences: FloatArray) -> FloatArray:

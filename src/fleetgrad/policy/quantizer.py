@@ -16,7 +16,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, compute_rows
 from fleetgrad.policy.spec import PolicySpec
 
 GROUP_SIZE = 32
@@ -59,6 +59,10 @@ def encode_gradient(spec: PolicySpec, vector: FloatArray, rng: np.random.Generat
 
 def decode_gradients(spec: PolicySpec, payloads: Sequence[bytes]) -> FloatArray:
     """Decode valid payloads into a float32 matrix with shape (len(payloads), block_size)."""
+    return compute_rows(lambda chunk: _decode_chunk(spec, payloads[chunk]), len(payloads), spec.block_size)
+
+
+def _decode_chunk(spec: PolicySpec, payloads: Sequence[bytes]) -> FloatArray:
     row_count = len(payloads)
     group_count = _get_group_count(spec)
     data = np.frombuffer(b"".join(payloads), np.uint8).reshape(row_count, get_encoded_size(spec))
@@ -75,7 +79,7 @@ def decode_gradients(spec: PolicySpec, payloads: Sequence[bytes]) -> FloatArray:
     values += (0.5 - half_range - (data[:, :1] + 0.5) / 256).astype(np.float32)
     groups = values.reshape(row_count, group_count, GROUP_SIZE)
     groups *= _BOUNDS[data[:, 1 : 1 + group_count, None]] / half_range
-    return np.ascontiguousarray(values[:, : spec.block_size])
+    return values[:, : spec.block_size]
 
 
 def _get_group_count(spec: PolicySpec) -> int:

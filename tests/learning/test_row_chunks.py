@@ -1,0 +1,56 @@
+"""Rounds above MAX_SERIAL_ROW_COUNT are processed in chunks, with the results of the serial code."""
+
+import numpy as np
+
+from fleetgrad import arrays
+from fleetgrad.learning import history
+from fleetgrad.learning.metric import Metric
+from fleetgrad.learning.residuals import Residuals
+from fleetgrad.policy.quantizer import decode_gradients, encode_gradient
+from tests.learning.harness import Fleet
+
+ROW_COUNT = arrays.MAX_SERIAL_ROW_COUNT + 100
+
+
+def use_small_chunks(monkeypatch):
+    monkeypatch.setattr(arrays, "MAX_SERIAL_ROW_COUNT", 7)
+    monkeypatch.setattr(arrays, "_CHUNK_ROW_COUNT", 7)
+
+
+def test_large_matrix_whitens_like_its_parts():
+    rows = np.random.default_rng(0).standard_normal((ROW_COUNT, 401), np.float32)
+    metric = Metric(rows[:300].T @ rows[:300] / 300, 0.1)
+    expected = np.vstack([metric.whiten_gradients(part) for part in np.array_split(rows, 2)])
+    np.testing.assert_allclose(metric.whiten_gradients(rows), expected, atol=1e-4)
+
+
+def test_large_batch_decodes_like_single_payloads():
+    spec, rng = Fleet().basis.spec, np.random.default_rng(0)
+    payloads = [encode_gradient(spec, row, rng) for row in rng.standard_normal((ROW_COUNT, spec.block_size))]
+    expected = np.vstack([decode_gradients(spec, [payload]) for payload in payloads])
+    np.testing.assert_array_equal(decode_gradients(spec, payloads), expected)
+
+
+def test_chunks_do_not_change_a_training_run(monkeypatch):
+    def train_policy():
+        fleet = Fleet()
+        result = fleet.train_policy(6, lag=1, attack=lambda gradients: -gradients.mean(axis=0))
+        return result.accepted, fleet.evaluate_gain()
+
+    expected_accepted, expected_gain = train_policy()
+    use_small_chunks(monkeypatch)
+    accepted, gain = train_policy()
+    np.testing.assert_array_equal(accepted, expected_accepted)
+    np.testing.assert_allclose(gain, expected_gain, atol=1e-3)
+
+
+def test_last_agent_of_a_shared_slot_keeps_its_history(monkeypatch):
+    use_small_chunks(monkeypatch)
+    monkeypatch.setattr(history, "_MAX_TABLE_VALUES", 20 * 64)
+    agents = history.AgentHistory(64)
+    rows = np.random.default_rng(0).standard_normal((40, 64), np.float32)
+    residuals = Residuals(np.arange(40), rows, np.ones(40, np.float32), 0.0)
+    for _ in range(5):
+        agents.record_round(residuals)
+    # Only an agent with a history is seen to repeat its gradient.
+    np.testing.assert_array_equal(agents.compute_weights(residuals) < 0.5, np.arange(40) >= 20)
