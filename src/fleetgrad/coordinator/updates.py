@@ -9,7 +9,8 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
 
 _RECENT_VERSION_COUNT = 256
-_CACHED_UPDATE_COUNT = 128
+_CACHED_PART_COUNT = 16_384
+"""Of updates that are not routine. Their size grows with the policy, so the limit counts parts."""
 _CACHED_BLOCK_COUNT = 16_384
 
 
@@ -19,8 +20,10 @@ class UpdateSource:
     def __init__(self, committed: CommittedState) -> None:
         self._committed = committed
         self._get_routine_coefficients = lru_cache(_RECENT_VERSION_COUNT + 1)(committed.get_coefficients)
-        self._get_routine_parts = lru_cache(_RECENT_VERSION_COUNT + 1)(self._create_parts)
-        self._get_parts = lru_cache(_CACHED_UPDATE_COUNT)(self._create_parts)
+        self._routine_target_version = 0
+        self._routine_updates: dict[int, list[UpdatePart]] = {}
+        self._other_updates: OrderedDict[tuple[int, int], list[UpdatePart]] = OrderedDict()
+        self._other_part_count = 0
         self._encoded_blocks: OrderedDict[tuple[int, bytes | None, bytes | None], bytes] = OrderedDict()
 
     def _encode_block_delta(self, block_index: int, base: Coefficients, target: Coefficients) -> bytes:
@@ -44,6 +47,24 @@ class UpdateSource:
             UpdatePart(base_version, target_version, target.digest, len(chunks), part_index, chunk)
             for part_index, chunk in enumerate(chunks)
         ]
+
+    def _get_routine_parts(self, base_version: int, head_version: int) -> list[UpdatePart]:
+        if head_version != self._routine_target_version:
+            self._routine_target_version, self._routine_updates = head_version, {}
+        if base_version not in self._routine_updates:
+            self._routine_updates[base_version] = self._create_parts(base_version, head_version)
+        return self._routine_updates[base_version]
+
+    def _get_parts(self, base_version: int, target_version: int) -> list[UpdatePart]:
+        key = (base_version, target_version)
+        parts = self._other_updates.pop(key, None)
+        if parts is None:
+            parts = self._create_parts(base_version, target_version)
+            self._other_part_count += len(parts)
+            while self._other_part_count > _CACHED_PART_COUNT and self._other_updates:
+                self._other_part_count -= len(self._other_updates.popitem(last=False)[1])
+        self._other_updates[key] = parts
+        return parts
 
     def _is_routine_version(self, version: int) -> bool:
         return version == 0 or version > self._committed.state.version - _RECENT_VERSION_COUNT

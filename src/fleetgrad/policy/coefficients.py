@@ -3,6 +3,8 @@
 import hashlib
 from collections.abc import Iterable, Mapping
 from functools import cached_property
+from itertools import zip_longest
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,63 +13,57 @@ from fleetgrad.arrays import IntArray
 DIGEST_SIZE = 16
 
 
-def _hash_block(values: IntArray) -> bytes:
-    return hashlib.blake2b(values.tobytes(), digest_size=DIGEST_SIZE).digest()
+class Block(NamedTuple):
+    values: IntArray
+    digest: bytes
+
+
+def create_block(values: IntArray) -> Block | None:
+    """Return an immutable copy of `values` with its digest, or None if they are all zero."""
+    values = values.astype("<i4")
+    if not values.any():
+        return None
+    values.flags.writeable = False
+    return Block(values, hashlib.blake2b(values.tobytes(), digest_size=DIGEST_SIZE).digest())
 
 
 class Coefficients:
-    """An immutable sparse map from block index to int32 coefficients. An absent block is all zero.
+    """An immutable sequence of blocks of int32 coefficients. A block that is None or absent is all zero.
 
-    Derived instances share their unchanged blocks, so keeping many versions is cheap.
+    Derived instances share their unchanged blocks, so another version costs one pointer per block.
     """
 
-    def __init__(self, block_size: int) -> None:
+    def __init__(self, block_size: int, blocks: Iterable[Block | None] = ()) -> None:
         self.block_size = block_size
-        self._blocks: dict[int, IntArray] = {}
-        self._block_digests: dict[int, bytes] = {}
+        self._blocks = tuple(blocks)
 
     @property
     def blocks(self) -> Mapping[int, IntArray]:
-        """The blocks that have a nonzero coefficient."""
-        return self._blocks
+        """The blocks that have a nonzero coefficient, in order."""
+        return {index: block.values for index, block in enumerate(self._blocks) if block}
 
     def get_block(self, block_index: int) -> IntArray:
-        values = self._blocks.get(block_index)
-        return np.zeros(self.block_size, np.int32) if values is None else values
+        block = self._blocks[block_index] if block_index < len(self._blocks) else None
+        return block.values if block else np.zeros(self.block_size, np.int32)
 
     def get_block_digest(self, block_index: int) -> bytes | None:
-        return self._block_digests.get(block_index)
-
-    def replace_blocks(self, sources: Iterable["Coefficients"]) -> "Coefficients":
-        """Return these coefficients with the nonzero blocks of `sources`, which are shared and not hashed."""
-        result = Coefficients(self.block_size)
-        for source in (self, *sources):
-            result._blocks |= source._blocks
-            result._block_digests |= source._block_digests
-        return result
+        block = self._blocks[block_index] if block_index < len(self._blocks) else None
+        return block.digest if block else None
 
     def add_deltas(self, deltas: Mapping[int, IntArray]) -> "Coefficients":
         """Return these coefficients with each block's delta added."""
-        result = Coefficients(self.block_size)
-        result._blocks = dict(self._blocks)
-        result._block_digests = dict(self._block_digests)
+        blocks = list(self._blocks)
+        blocks += [None] * (max(deltas, default=-1) + 1 - len(blocks))
         for block_index, delta in deltas.items():
-            values = (self.get_block(block_index) + delta).astype("<i4")
-            values.flags.writeable = False
-            if values.any():
-                result._blocks[block_index] = values
-                result._block_digests[block_index] = _hash_block(values)
-            else:
-                result._blocks.pop(block_index, None)
-                result._block_digests.pop(block_index, None)
-        return result
+            blocks[block_index] = create_block(self.get_block(block_index) + delta)
+        return Coefficients(self.block_size, blocks)
 
     def list_changed_blocks(self, base: "Coefficients") -> list[int]:
         """Return the indexes of the blocks that differ from those of `base`, in order."""
         return [
             block_index
-            for block_index in sorted(self._blocks.keys() | base._blocks.keys())
-            if self._block_digests.get(block_index) != base._block_digests.get(block_index)
+            for block_index, (block, base_block) in enumerate(zip_longest(self._blocks, base._blocks))
+            if block is not base_block and not (block and base_block and block.digest == base_block.digest)
         ]
 
     def compute_deltas_from(self, base: "Coefficients") -> dict[int, IntArray]:
@@ -81,6 +77,6 @@ class Coefficients:
     def digest(self) -> bytes:
         """BLAKE2b-128 over (uint16 index, BLAKE2b-128 of the values) of each nonzero block, in order."""
         parts = [
-            index.to_bytes(2, "little") + digest for index, digest in sorted(self._block_digests.items())
+            index.to_bytes(2, "little") + block.digest for index, block in enumerate(self._blocks) if block
         ]
         return hashlib.blake2b(b"".join(parts), digest_size=DIGEST_SIZE).digest()

@@ -7,14 +7,16 @@ from functools import lru_cache
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import ChainError, Step
 from fleetgrad.errors import InputError
-from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.coefficients import Block, Coefficients, create_block
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update, encode_update
 from fleetgrad.storage.archive_database import ArchiveDatabase
 from fleetgrad.storage.entry_store import EntryStore
 
 _CHECKPOINT_INTERVAL = 16
-_CACHED_VERSION_COUNT = 256
+_RECENT_VERSION_COUNT = 256
+_CACHED_OLD_VERSION_COUNT = 4
+"""Recent versions share nearly all blocks. Each old one can hold a whole policy of its own."""
 _CACHED_BLOCK_COUNT = 2048
 
 
@@ -30,23 +32,23 @@ class PolicyStore:
         self._database = database
         self._entries = entries
         self._spec = spec
-        self._cache: OrderedDict[int, Coefficients] = OrderedDict()
+        self._recent_versions: OrderedDict[int, Coefficients] = OrderedDict()
+        self._old_versions: OrderedDict[int, Coefficients] = OrderedDict()
         self._get_block = lru_cache(_CACHED_BLOCK_COUNT)(self._read_block)
 
     def has_version(self, version: int) -> bool:
-        return version == 0 or version in self._cache or self._entries.find_version_entry(version) is not None
+        return version == 0 or bool(self._find_in_cache(version) or self._entries.find_version_entry(version))
 
     def get_coefficients(self, version: int) -> Coefficients:
-        if version in self._cache:
-            self._cache.move_to_end(version)
-            return self._cache[version]
+        if coefficients := self._find_in_cache(version):
+            return coefficients
         entry = self._entries.find_version_entry(version)
         if entry is None:
             raise InputError(f"version={version} does not exist")
         start_version = get_checkpoint_version(version)
-        if version - 1 in self._cache:
+        if self._find_in_cache(version - 1):
             start_version = version - 1
-        coefficients = self._cache.get(start_version) or self.read_checkpoint(start_version)
+        coefficients = self._find_in_cache(start_version) or self.read_checkpoint(start_version)
         for step_version in range(start_version + 1, version + 1):
             step_entry = entry if step_version == version else self._entries.find_version_entry(step_version)
             if step_entry and step_entry.step:
@@ -65,7 +67,7 @@ class PolicyStore:
         if checkpoint_version > parent_version:
             checkpoint = coefficients if checkpoint_version == step.version else parent
             previous_version = get_checkpoint_version(parent_version)
-            previous = self._cache.get(previous_version) or self.read_checkpoint(previous_version)
+            previous = self._find_in_cache(previous_version) or self.read_checkpoint(previous_version)
             self._database.connection.executemany(
                 "INSERT INTO checkpoints VALUES (?, ?, ?)",
                 [
@@ -76,13 +78,24 @@ class PolicyStore:
         self._store_in_cache(step.version, coefficients)
 
     def clear_caches(self) -> None:
-        self._cache.clear()
+        self._recent_versions.clear()
+        self._old_versions.clear()
         self._get_block.cache_clear()
 
+    def _find_in_cache(self, version: int) -> Coefficients | None:
+        for cache in (self._recent_versions, self._old_versions):
+            if version in cache:
+                cache.move_to_end(version)
+                return cache[version]
+        return None
+
     def _store_in_cache(self, version: int, coefficients: Coefficients) -> None:
-        self._cache[version] = coefficients
-        if len(self._cache) > _CACHED_VERSION_COUNT:
-            self._cache.popitem(last=False)
+        state = self._entries.state
+        is_old = state is not None and version <= state.version - _RECENT_VERSION_COUNT
+        cache = self._old_versions if is_old else self._recent_versions
+        cache[version] = coefficients
+        if len(cache) > (_CACHED_OLD_VERSION_COUNT if is_old else _RECENT_VERSION_COUNT):
+            cache.popitem(last=False)
 
     def _decode_update(self, data: bytes) -> dict[int, IntArray]:
         return decode_update(data, self._spec.block_size, self._spec.block_count)
@@ -93,11 +106,11 @@ class PolicyStore:
             raise ChainError(f"the coefficients of version={step.version} do not match its policy_digest")
         return coefficients
 
-    def _read_block(self, block_index: int, checkpoint_version: int) -> Coefficients:
+    def _read_block(self, block_index: int, checkpoint_version: int) -> Block | None:
         query = "SELECT CAST(data AS BLOB) FROM checkpoints WHERE block_index = ? AND version = ?"
         for (data,) in self._database.fetch_rows(query, block_index, checkpoint_version):
-            with contextlib.suppress(UpdateDecodeError):
-                return Coefficients(self._spec.block_size).add_deltas(self._decode_update(data or b""))
+            with contextlib.suppress(UpdateDecodeError, KeyError):
+                return create_block(self._decode_update(data or b"")[block_index])
         raise self._database.report_damage(
             f"table=checkpoints has no valid block_index={block_index} at version={checkpoint_version}"
         )
@@ -111,5 +124,5 @@ class PolicyStore:
             self._spec.block_count,
             checkpoint_version,
         )
-        blocks = [self._get_block(index, version) for index, version in rows if version is not None]
-        return Coefficients(self._spec.block_size).replace_blocks(blocks)
+        blocks = [None if version is None else self._get_block(index, version) for index, version in rows]
+        return Coefficients(self._spec.block_size, blocks)

@@ -48,7 +48,7 @@ def get_commit_unix_time(archive: Archive) -> float:
 
 def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:
     spec = archive.state.spec
-    update = encode_update(dict(sorted(archive.get_coefficients(version).blocks.items())))
+    update = encode_update(archive.get_coefficients(version).blocks)
     return documents.PolicyDocument(version, spec.block_size, spec.block_count, update)
 
 

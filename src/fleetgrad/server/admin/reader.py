@@ -13,6 +13,14 @@ Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 _THREAD_COUNT = 4
+_PAGE_CACHE_KIB = 1024
+
+
+def open_admin_archive(path: Path) -> Archive:
+    """Open the archive with a small page cache: queries are scattered, and each commit empties it anyway."""
+    archive = open_replica_archive(path)
+    archive.connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
+    return archive
 
 
 class ArchiveReader:
@@ -31,7 +39,7 @@ class ArchiveReader:
     ) -> Result:
         def run_in_snapshot() -> Result:
             if not hasattr(self._thread_state, "archive"):
-                self._thread_state.archive = open_replica_archive(self._path)
+                self._thread_state.archive = open_admin_archive(self._path)
             archive: Archive = self._thread_state.archive
             with archive.connection:
                 archive.connection.execute("BEGIN")
@@ -39,6 +47,6 @@ class ArchiveReader:
                 try:
                     return query(archive, *arguments, **keyword_arguments)
                 finally:
-                    archive.policies.clear_caches()  # rarely hit, and they would grow to 17 MB per thread
+                    archive.policies.clear_caches()  # rarely hit, and they would grow to 16 MB per thread
 
         return await asyncio.wrap_future(self._executor.submit(run_in_snapshot))

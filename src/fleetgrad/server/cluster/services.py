@@ -13,6 +13,8 @@ from fleetgrad.server.cluster.archiver_client import DAMAGED_ARCHIVE_EXIT_CODE, 
 from fleetgrad.server.cluster.processes import ChildProcess
 
 _POLL_SECONDS = 0.1
+_ENVIRONMENTS = {"admin": {"MALLOC_ARENA_MAX": "1"}}
+"""glibc's arena per thread would keep each reader thread's peak resident (journal/bounded-state.md)."""
 
 logger = logging.getLogger(__name__)
 
@@ -79,4 +81,4 @@ class Services:
                 "--config",
                 str(self._config_path),
             ]
-            process.start(command, os.environ)
+            process.start(command, {**_ENVIRONMENTS.get(process.name, {}), **os.environ})
