@@ -8,4 +8,5 @@ from fleetgrad.bench.soak import run_soak_benchmark
 def test_soak_benchmark_verifies_every_archive():
     result = run_soak_benchmark(version_count=200, paused_round_count=20)
     assert [sample["version"] for sample in result["samples"]][4:7] == [100, 100, 120]
+    assert 0 < result["served_fetch_count"] <= result["sent_fetch_count"]
     assert result["archive_bytes_per_version"] > 1000

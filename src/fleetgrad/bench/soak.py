@@ -2,7 +2,7 @@
 
 The benchmark takes the learner's place and appends generated rounds of real size. Everything after the
 append is the product: etcd, trimming, the archivers, and the processes that follow the archives. Monitoring,
-an administrator and a few devices read from every replica meanwhile, so that those processes' caches fill.
+an administrator and devices read from every replica meanwhile, so that those processes' caches fill.
 """
 
 import asyncio
@@ -10,10 +10,11 @@ import contextlib
 import shutil
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
-from fleetgrad.bench.soak_study.readers import run_readers
+from fleetgrad.bench.soak_study.readers import READER_COUNT, run_readers
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
@@ -26,7 +27,7 @@ from fleetgrad.storage.commit_log import CommitLog, NoQuorumError
 
 _VERSIONS_PER_YEAR = 365.25 * 86_400 / 30
 _SAMPLE_COUNT = 10
-_READER_COUNT = 16
+_ROUNDS_PER_MEMORY_READING = 100
 _MAX_ARCHIVE_LAG = 64
 _REPAIR_TIMEOUT_SECONDS = 7200.0
 _MEGABYTE = 1e6
@@ -40,12 +41,21 @@ def _measure_megabytes(directory: Path) -> float:
     return total_bytes / _MEGABYTE
 
 
-def _sample_resources(cluster: LocalCluster, rounds: RoundGenerator, phase: str) -> dict[str, Any]:
-    """Return each figure's maximum over the replicas. `memory` is the resident set of all processes."""
-    memory = [
+def _read_memory(cluster: LocalCluster) -> list[dict[str, float]]:
+    """Return each replica's resident megabytes by process."""
+    return [
         {name: process.memory_info().rss / _MEGABYTE for name, process in cluster.list_processes(r).items()}
         for r in cluster.names
     ]
+
+
+def _sample_resources(
+    cluster: LocalCluster, rounds: RoundGenerator, phase: str, memory: list[dict[str, float]]
+) -> dict[str, Any]:
+    """Return each figure's maximum over the replicas, and for `memory` also over the phase's readings.
+
+    A single reading would depend on whether it catches the learner's temporary arrays.
+    """
     configs = cluster.configs.values()
     return {
         "phase": phase,
@@ -80,35 +90,40 @@ def _open_archives(cluster: LocalCluster, stack: contextlib.ExitStack) -> list[A
 
 async def _write_history(
     cluster: LocalCluster, version_count: int, paused_round_count: int, seed: int
-) -> tuple[RoundGenerator, list[dict[str, Any]], dict[int, bytes]]:
-    """Return the generator, the resource samples, and the policy digest of each sampled version."""
+) -> tuple[RoundGenerator, list[dict[str, Any]], dict[int, bytes], Counter[str]]:
+    """Return the generator, the resource samples, each sampled version's digest, and the fetch counts."""
     samples, digests = [], {}
     with contextlib.ExitStack() as stack:
         archives = _open_archives(cluster, stack)
-        reader_identities = enrol_identities(cluster.layout.directory, "reader", _READER_COUNT)
+        reader_identities = enrol_identities(cluster.layout.directory, "reader", READER_COUNT)
         await _wait_for_archives(archives, 2)
         rounds = RoundGenerator(archives[0].state, seed)
         async with open_commit_log(cluster.configs[cluster.names[0]]) as log:
 
             async def append_rounds(count: int, phase: str) -> None:
-                for _ in range(count):
+                memory = []
+                for round_number in range(1, count + 1):
                     entry = rounds.create_round(is_paused=phase == "pause")
                     await _append_entry(log, rounds.state.head_index, entry)
                     await _wait_for_archives(archives, rounds.state.head_index - _MAX_ARCHIVE_LAG)
+                    if round_number % _ROUNDS_PER_MEMORY_READING == 0:
+                        memory += _read_memory(cluster)
                 await _wait_for_archives(archives, rounds.state.head_index)
-                samples.append(_sample_resources(cluster, rounds, phase))
+                samples.append(_sample_resources(cluster, rounds, phase, memory + _read_memory(cluster)))
                 digests[rounds.state.version] = rounds.coefficients.digest
 
             for index, entry in enumerate(rounds.create_enrolments(), 3):
                 await _append_entry(log, index, entry)
-            stack.enter_context(run_readers(cluster, reader_identities, seed))
+            fetch_counts = stack.enter_context(
+                run_readers(cluster, reader_identities, lambda: min(a.state.version for a in archives), seed)
+            )
             for sample_number in range(1, _SAMPLE_COUNT + 1):
                 await append_rounds(
                     version_count * sample_number // _SAMPLE_COUNT - rounds.state.version, "training"
                 )
                 if sample_number == _SAMPLE_COUNT // 2:
                     await append_rounds(paused_round_count, "pause")
-    return rounds, samples, digests
+    return rounds, samples, digests, fetch_counts
 
 
 def _check_archives(cluster: LocalCluster, rounds: RoundGenerator, digests: dict[int, bytes]) -> None:
@@ -151,7 +166,7 @@ def run_soak_benchmark(
         LocalCluster(Path(temporary) / "cluster", job) as cluster,
     ):
         start_time = time.monotonic()
-        rounds, samples, digests = asyncio.run(
+        rounds, samples, digests, fetch_counts = asyncio.run(
             _write_history(cluster, version_count, paused_round_count, seed)
         )
         write_seconds = time.monotonic() - start_time
@@ -171,6 +186,8 @@ def run_soak_benchmark(
         "version_count": version_count,
         "paused_round_count": paused_round_count,
         "entries_per_second": rounds.state.head_index / write_seconds,
+        "sent_fetch_count": fetch_counts["sent"],
+        "served_fetch_count": fetch_counts["served"],
         "archive_bytes_per_version": bytes_per_version,
         "archive_gigabytes_per_year": bytes_per_version * _VERSIONS_PER_YEAR / 1e9,
         **restart_times,
