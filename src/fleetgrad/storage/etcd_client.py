@@ -184,6 +184,9 @@ class EtcdClient:
                 )
             except EtcdError as error:
                 last_error = str(error)
+            except Exception as error:  # no retry can help, and only the caller can report it
+                if not first_response.done():
+                    first_response.set_exception(error)
             else:
                 self._response_seconds.append(loop.time() - start_time)
                 if not first_response.done():

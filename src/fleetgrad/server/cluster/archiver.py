@@ -99,7 +99,8 @@ class Archiver:
                 logger.error("cannot write the archive at head_index=%d: %s", self.status.head_index, error)
                 await asyncio.sleep(_ERROR_RETRY_SECONDS)
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._head_changed.wait(), _POLL_SECONDS)
+                async with asyncio.timeout(_POLL_SECONDS):  # Python 3.11's `wait_for` can lose a cancellation
+                    await self._head_changed.wait()
         raise self._damage
 
     async def _catch_up(self) -> None:

@@ -62,13 +62,14 @@ async def _run_archiver(config: ReplicaConfig) -> None:
         verify_archive(config.archive_path, is_complete)
         delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_complete else _LARGE_ARCHIVE_DELAY_SECONDS
         archiver = Archiver(config, session, archive)
-        async with serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()):
-            await asyncio.gather(
-                archiver.watch_log(),
-                archiver.follow_log(),
-                maintain_etcd(config, archiver),
-                _verify_periodically(config.archive_path, delay_seconds),
-            )
+        async with (
+            serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()),
+            asyncio.TaskGroup() as tasks,
+        ):
+            tasks.create_task(archiver.watch_log())
+            tasks.create_task(archiver.follow_log())
+            tasks.create_task(maintain_etcd(config, archiver))
+            tasks.create_task(_verify_periodically(config.archive_path, delay_seconds))
 
 
 async def _run_until_failure(config: ReplicaConfig) -> NoReturn:
@@ -76,10 +77,10 @@ async def _run_until_failure(config: ReplicaConfig) -> NoReturn:
     exit_code = 1
     try:
         await _run_archiver(config)
-    except DamagedArchiveError as error:
-        logger.error("%s", error)
+    except* DamagedArchiveError as errors:
+        logger.error("%s", errors.exceptions[0])
         exit_code = DAMAGED_ARCHIVE_EXIT_CODE
-    except Exception:
+    except* Exception:
         logger.exception("the archiver failed")
     os._exit(exit_code)
 

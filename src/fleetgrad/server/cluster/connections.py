@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections.abc import AsyncIterator, Iterable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress, ReplicaConfig
 from fleetgrad.errors import FleetgradError
@@ -17,6 +19,8 @@ from fleetgrad.storage.etcd_client import EtcdClient
 from fleetgrad.storage.etcd_gate import EtcdGate
 
 Document = TypeVar("Document")
+
+_MAX_REQUEST_BYTES = 1 << 20
 
 
 def create_session(config: ReplicaConfig | AdministratorConfig) -> aiohttp.ClientSession:
@@ -59,22 +63,46 @@ def create_document_response(document: object) -> web.Response:
 
 
 @contextlib.asynccontextmanager
-async def serve_internal_routes(
-    config: ReplicaConfig, port: int, routes: Iterable[web.RouteDef]
+async def serve_routes(
+    host: str,
+    port: int,
+    routes: Iterable[web.RouteDef],
+    ssl_context: ssl.SSLContext | None,
+    max_request_bytes: int = _MAX_REQUEST_BYTES,
 ) -> AsyncIterator[None]:
-    """Serve `routes` to replicas for the duration of the context."""
-    application = web.Application()
+    """Serve `routes` for the duration of the context. No handler outlives it.
+
+    aiohttp's cleanup does not cancel a handler whose client has disconnected. That handler would go on to use
+    what the caller closes next, such as its client session.
+    """
+    handler_tasks: set[asyncio.Task[Any] | None] = set()
+
+    @web.middleware
+    async def track_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
+        handler_tasks.add(task := asyncio.current_task())
+        try:
+            return await handler(request)
+        finally:
+            handler_tasks.discard(task)
+
+    application = web.Application(middlewares=[track_handler], client_max_size=max_request_bytes)
     application.add_routes(routes)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        site = web.TCPSite(
-            runner, config.listen_host, port, ssl_context=create_internal_server_context(config)
-        )
         try:
-            await site.start()
+            await web.TCPSite(runner, host, port, ssl_context=ssl_context).start()
         except OSError as error:
-            raise FleetgradError(f"cannot listen on {config.listen_host} port={port}: {error}") from error
+            raise FleetgradError(f"cannot listen on {host} port={port}: {error}") from error
         yield
     finally:
         await runner.cleanup()
+        if cancelled_tasks := [task for task in handler_tasks if task and task.cancel()]:
+            await asyncio.wait(cancelled_tasks)
+
+
+def serve_internal_routes(
+    config: ReplicaConfig, port: int, routes: Iterable[web.RouteDef]
+) -> contextlib.AbstractAsyncContextManager[None]:
+    """Serve `routes` to replicas for the duration of the context."""
+    return serve_routes(config.listen_host, port, routes, create_internal_server_context(config))

@@ -1,0 +1,42 @@
+"""Nothing may use a client session after its process has closed it."""
+
+import asyncio
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from fleetgrad.server.cluster.connections import serve_routes
+from fleetgrad.storage.etcd_client import EtcdClient
+from tests.server.harness import await_condition, find_free_port
+
+
+def test_handler_of_a_disconnected_client_ends_with_its_server():
+    async def stop_server():
+        calls, port = [], find_free_port()
+
+        async def wait_forever(request):
+            calls.append((request, asyncio.current_task()))
+            await asyncio.Event().wait()
+
+        async with serve_routes("127.0.0.1", port, [web.get("/", wait_forever)], None):
+            _, writer = await asyncio.open_connection("127.0.0.1", port)
+            writer.write(b"GET / HTTP/1.1\r\nHost: replica\r\n\r\n")
+            await await_condition(lambda: calls)
+            [(request, task)] = calls
+            writer.close()
+            await await_condition(lambda: request.transport is None)
+            assert not task.done()
+        assert task.done()
+
+    asyncio.run(stop_server())
+
+
+def test_unexpected_error_of_an_attempt_reaches_the_caller_and_is_not_taken_for_a_lost_quorum():
+    async def use_closed_session():
+        async with aiohttp.ClientSession() as session:
+            client = EtcdClient(session, f"http://127.0.0.1:{find_free_port()}")
+        await client.read_confirmed(timeout_seconds=5)
+
+    with pytest.raises(RuntimeError, match="Session is closed"):
+        asyncio.run(use_closed_session())
