@@ -101,9 +101,11 @@ def run_command(directory, command, *arguments):
     return json.loads(result.stdout)
 
 
-def fetch_public_page(address, path):
+def fetch_public_page(address, path, bearer_token=None):
     with contextlib.closing(http.client.HTTPConnection(address.host, address.metrics_port, 30)) as connection:
-        connection.request("GET", path)
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {bearer_token}"} if bearer_token else {}
+        )
         response = connection.getresponse()
         return response.status, response.read().decode()
 

@@ -15,6 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.protocol.messages import Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster.local import LocalCluster
@@ -266,6 +267,19 @@ def test_metrics_cover_the_alert_rules_and_the_manual_and_name_no_device(admin):
     names = {family.name + "_total" * (family.type == "counter") for family in families}
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "deploy/alerts/rules.yml").read_text())) <= names
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "docs/monitoring.md").read_text())) == names
+
+
+def test_metrics_show_labels_only_with_the_token(run, admin):
+    admin.enrol_devices(
+        Device(f"labelled-{index}", derive_public_key(os.urandom(32)), {"customer": "private-name"})
+        for index in range(5)
+    )
+    replica, token = admin.replicas[0], run("cluster", "metrics-token")["metrics_token"]
+    wait_until(lambda: "private-name" in fetch_public_page(replica, "/metrics", token)[1])
+    status, text = fetch_public_page(replica, "/metrics")
+    assert (status, "\nfleetgrad_version " in text, "private-name" in text) == (200, True, False)
+    for wrong_token in (token[:-1], "é"):
+        assert fetch_public_page(replica, "/metrics", wrong_token)[0] == 401
 
 
 def test_malformed_request_to_the_metrics_port_is_not_logged(admin, cluster):

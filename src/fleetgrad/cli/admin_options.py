@@ -1,11 +1,16 @@
 """Options shared by the commands that create and administer a cluster."""
 
+import functools
+import inspect
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
+from fleetgrad.config.replica import ReplicaAddress
 from fleetgrad.errors import InputError
+from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
 
 DEFAULT_DIRECTORY = Path("fleetgrad-cluster")
 MAX_NUMBER = 2**63 - 1
@@ -20,14 +25,36 @@ DirectoryOption = Annotated[
 ]
 LimitOption = Annotated[int, typer.Option("--limit", min=1, max=10_000, help="The most rows to print.")]
 ReasonOption = Annotated[str, typer.Option("--reason", help="Stored in the audit trail.")]
-HostsOption = Annotated[
-    str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
-]
-BasePortOption = Annotated[
-    int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
-]
 ReplicasOption = Annotated[int | None, typer.Option(help="3 or 5. Default: 3, or the number of hosts.")]
 GatewayWorkersOption = Annotated[int | None, typer.Option(help="Gateway processes per replica. Default: 1.")]
+
+
+def _parse_address_options(
+    replicas: ReplicasOption = None,
+    hosts: Annotated[
+        str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
+    ] = None,
+    base_port: Annotated[
+        int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
+    ] = None,
+    gateway_workers: GatewayWorkersOption = None,
+) -> list[ReplicaAddress]:
+    return plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
+
+
+def add_address_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the first parameter of `command` with the options that choose a new cluster's addresses."""
+    address_parameters = inspect.signature(_parse_address_options).parameters
+    _, *own_parameters = inspect.signature(command).parameters.values()
+    parameters = [*own_parameters, *address_parameters.values()]
+
+    @functools.wraps(command)
+    def run_command(**options: Any) -> None:
+        command(_parse_address_options(*map(options.pop, address_parameters)), **options)
+
+    vars(run_command)["__signature__"] = inspect.Signature(parameters)
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run_command
 
 
 def parse_assignments(texts: list[str] | None) -> dict[str, str]:

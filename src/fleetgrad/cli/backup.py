@@ -6,18 +6,11 @@ from typing import Annotated
 import msgspec
 import typer
 
-from fleetgrad.cli.admin_options import (
-    DEFAULT_DIRECTORY,
-    BasePortOption,
-    DirectoryOption,
-    GatewayWorkersOption,
-    HostsOption,
-    ReplicasOption,
-)
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, add_address_options
 from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.config.replica import ReplicaAddress
 from fleetgrad.server.admin import backup
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
 
 application = create_application("Create and restore backups.")
 
@@ -35,16 +28,19 @@ def create_backup(
 
 
 @application.command("restore")
+@add_address_options
 def restore_backup(
+    addresses: list[ReplicaAddress],
     backup_directory: BackupArgument,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
-    replicas: ReplicasOption = None,
-    hosts: HostsOption = None,
-    base_port: BasePortOption = None,
-    gateway_workers: GatewayWorkersOption = None,
+    # Off by default because every device must then be provisioned again. It makes a leaked server key
+    # worthless; turn it on after a leak (journal/server-key.md).
+    replaces_server_key: Annotated[
+        bool,
+        typer.Option("--replace-server-key", help="After a leak. Every device needs the new public key."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a backup. Devices keep their keys."""
-    addresses = plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
-    report = backup.restore_backup(backup_directory, directory, addresses)
+    report = backup.restore_backup(backup_directory, directory, addresses, replaces_server_key)
     print_result({"directory": str(directory.absolute()), **msgspec.structs.asdict(report)}, as_json)

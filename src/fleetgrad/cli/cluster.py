@@ -10,16 +10,20 @@ import typer
 
 from fleetgrad.cli.admin_options import (
     DEFAULT_DIRECTORY,
-    BasePortOption,
     DirectoryOption,
     GatewayWorkersOption,
-    HostsOption,
     ReplicasOption,
+    add_address_options,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.config.replica import ClusterLayout, load_administrator_config, load_replica_config
+from fleetgrad.config.replica import (
+    ClusterLayout,
+    ReplicaAddress,
+    load_administrator_config,
+    load_replica_config,
+)
 from fleetgrad.errors import InputError
-from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
+from fleetgrad.server.cluster.addresses import plan_addresses
 
 OverridesOption = Annotated[
     list[str] | None,
@@ -55,21 +59,18 @@ def _describe_cluster(layout: ClusterLayout) -> dict[str, Any]:
 
 
 @application.command("init")
+@add_address_options
 def initialize_cluster(
+    addresses: list[ReplicaAddress],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     scenario: ScenarioOption = None,
     overrides: OverridesOption = None,
-    replicas: ReplicasOption = None,
-    hosts: HostsOption = None,
-    base_port: BasePortOption = None,
-    gateway_workers: GatewayWorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
     from fleetgrad.config.scenario import load_scenario
     from fleetgrad.server.cluster.creation import create_cluster
 
-    addresses = plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
     print_result(
         _describe_cluster(create_cluster(directory, load_scenario(scenario, overrides or ()).job, addresses)),
         as_json,
@@ -127,6 +128,16 @@ def print_status(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOp
     from fleetgrad.server.admin_client import AdminClient
 
     print_result(AdminClient(directory).get_status(requires_quorum=False), as_json)
+
+
+@application.command("metrics-token")
+def print_metrics_token(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
+    """Show the bearer token with which /metrics includes the devices' labels."""
+    from fleetgrad.server.admin_client import AdminClient
+
+    if not (metrics_token := AdminClient(directory).get_server_key().metrics_token):
+        raise InputError(f"a replica of directory={directory} has no metrics token; upgrade all replicas")
+    print_result({"metrics_token": metrics_token}, as_json)
 
 
 @application.command("down")

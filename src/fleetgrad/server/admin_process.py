@@ -1,9 +1,6 @@
 """Run the admin API, health endpoints and metrics of a replica."""
 
-import contextlib
 import logging
-import ssl
-from collections.abc import AsyncIterator, Iterable
 from functools import partial
 
 from aiohttp import web
@@ -11,12 +8,12 @@ from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.monitor import Monitor
+from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.admin.status import StatusCollector
 from fleetgrad.server.cluster.archive_copy import forward_archive_file
-from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session
+from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session, serve_routes
 from fleetgrad.server.cluster.tls import create_admin_server_context, load_server_private_key
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.runtime import create_argument_parser, run_process
@@ -28,21 +25,6 @@ def _is_server_event(record: logging.LogRecord) -> bool:
     return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
 
 
-@contextlib.asynccontextmanager
-async def _serve_routes(
-    host: str, port: int, routes: Iterable[web.RouteDef], ssl_context: ssl.SSLContext | None
-) -> AsyncIterator[None]:
-    application = web.Application(client_max_size=api.MAX_REQUEST_BYTES)
-    application.add_routes(routes)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
-    await runner.setup()
-    try:
-        await web.TCPSite(runner, host, port, ssl_context=ssl_context).start()
-        yield
-    finally:
-        await runner.cleanup()
-
-
 async def serve_admin(config: ReplicaConfig) -> None:
     logging.getLogger("aiohttp.server").addFilter(_is_server_event)
     follower = ArchiveFollower(config.archive_path)
@@ -51,15 +33,23 @@ async def serve_admin(config: ReplicaConfig) -> None:
     async with create_session(config) as session:
         log = CommitLog(create_local_etcd_client(config, session))
         monitor = Monitor(config, follower, reader, log, StatusCollector(config, session, reader))
-        service = AdminService(follower, reader, log, monitor, load_server_private_key(config))
+        server_private_key = load_server_private_key(config)
+        service = AdminService(follower, reader, log, monitor, server_private_key)
+        public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
         archiver_url = config.format_local_url(address.archiver_port)
         admin_routes = [
             web.post(api.ADMIN_PATH, service.serve_request),
             web.get(api.ARCHIVE_FILE_PATH, partial(forward_archive_file, session, archiver_url)),
         ]
         async with (
-            _serve_routes(host, address.admin_port, admin_routes, create_admin_server_context(config)),
-            _serve_routes(host, address.metrics_port, monitor.list_public_routes(), None),
+            serve_routes(
+                host,
+                address.admin_port,
+                admin_routes,
+                create_admin_server_context(config),
+                api.MAX_REQUEST_BYTES,
+            ),
+            serve_routes(host, address.metrics_port, public_routes, None),
         ):
             await follower.poll_archive(0.02)
 

@@ -19,7 +19,7 @@ from fleetgrad.coordinator.entries import hash_entry
 from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.protocol.envelope import KEY_SIZE
+from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 from fleetgrad.server.cluster.archive_checks import receive_archive_file, remove_database
 from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
@@ -103,15 +103,15 @@ def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
 def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
     """Create a backup, or extend an existing one of the same log to the current head."""
     archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
-    private_key = client.get_server_key(includes_private_key=True).private_key
+    public_key = client.get_server_key().public_key
     with _report_file_errors(backup_directory):
         backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with _lock_backup(backup_directory):
             if not key_path.exists():
                 if any(backup_directory.iterdir()):
                     raise InputError(f"{backup_directory} is neither empty nor a backup")
-                write_file_durably(key_path, private_key)
-            if key_path.read_bytes() != private_key:
+                write_file_durably(key_path, client.get_server_key(includes_private_key=True).private_key)
+            if derive_public_key(_read_server_key(backup_directory)) != public_key:
                 raise InputError(f"{backup_directory} is a backup of another cluster")
             is_new = not archive_path.exists()
             if is_new:
@@ -147,7 +147,10 @@ def _copy_archive(backup_directory: Path, path: Path) -> None:
 
 
 def restore_backup(
-    backup_directory: Path, cluster_directory: Path, addresses: Sequence[ReplicaAddress]
+    backup_directory: Path,
+    cluster_directory: Path,
+    addresses: Sequence[ReplicaAddress],
+    replaces_server_key: bool = False,
 ) -> RestoreReport:
     """Write a new cluster directory that continues the backup's log. The backup is not modified."""
     from fleetgrad.server.cluster.creation import (
@@ -155,7 +158,7 @@ def restore_backup(
     )
 
     with _report_file_errors(backup_directory):
-        private_key = _read_server_key(backup_directory)
+        private_key = None if replaces_server_key else _read_server_key(backup_directory)
         cluster_directory.absolute().parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
             path = Path(temporary_directory) / ARCHIVE_FILE

@@ -49,6 +49,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
 class ServerKey(msgspec.Struct, frozen=True):
     public_key: bytes
     private_key: bytes
+    metrics_token: str = ""
 
     def __repr__(self) -> str:
         return f"ServerKey(public_key={self.public_key.hex()})"

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import hashlib
+import hmac
 import math
 import shutil
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from aiohttp import web
 from prometheus_client import generate_latest
@@ -26,6 +29,10 @@ from fleetgrad.storage.commit_log import CommitLog, EtcdError
 _CACHE_SECONDS = 0.5
 """The public endpoints need no credentials, so their callers must not decide how often work is done."""
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+def derive_metrics_token(server_private_key: bytes) -> str:
+    return hashlib.blake2b(key=server_private_key, person=b"fleetgrad-metric", digest_size=16).hexdigest()
 
 
 class _CachedResponse:
@@ -68,11 +75,28 @@ class Monitor:
         self._statistics = RoundStatistics()
         self._statistics_lock = asyncio.Lock()
 
-    def list_public_routes(self) -> list[web.RouteDef]:
+    def list_public_routes(self, metrics_token: str) -> list[web.RouteDef]:
+        """Labels are the operator's own data, so only a scrape with `metrics_token` gets them."""
+        anonymous_metrics, labelled_metrics = (
+            _CachedResponse(partial(self._render_metrics, includes_labels), _METRICS_CONTENT_TYPE)
+            for includes_labels in (False, True)
+        )
+
+        async def serve_metrics(request: web.Request) -> web.Response:
+            scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+            if scheme.lower() != "bearer":
+                return await anonymous_metrics.serve_request(request)
+            if not (token.isascii() and hmac.compare_digest(token, metrics_token)):
+                raise web.HTTPUnauthorized(
+                    headers={"WWW-Authenticate": "Bearer"},
+                    text="the bearer token is not that of `fleetgrad cluster metrics-token`\n",
+                )
+            return await labelled_metrics.serve_request(request)
+
         return [
             web.get("/healthz", _serve_health),
             web.get("/readyz", _CachedResponse(self._check_readiness, "text/plain").serve_request),
-            web.get("/metrics", _CachedResponse(self._render_metrics, _METRICS_CONTENT_TYPE).serve_request),
+            web.get("/metrics", serve_metrics),
         ]
 
     async def collect_status(self, has_quorum: bool) -> ClusterStatus:
@@ -108,7 +132,7 @@ class Monitor:
         state = summarize_workers(await self._collector.fetch_workers(self._config.address))
         return 200 if state == "serving" else 503, f"{state}\n".encode()
 
-    async def _render_metrics(self) -> tuple[int, bytes]:
+    async def _render_metrics(self, includes_labels: bool) -> tuple[int, bytes]:
         self._evaluator.request_evaluation(includes_history=False)
         head_index = None
         with contextlib.suppress(EtcdError):
@@ -124,7 +148,7 @@ class Monitor:
         archive_path = self._config.archive_path
         metrics = ReplicaMetrics(
             state=state,
-            statistics=statistics,
+            statistics=statistics if includes_labels else statistics._replace(labels=[]),
             workers=workers,
             has_quorum=head_index is not None,
             is_leader=head_index is not None and leader == self._config.name,

@@ -13,7 +13,7 @@ from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.device_queries import answer_device_query
 from fleetgrad.server.admin.log_queries import answer_log_query
-from fleetgrad.server.admin.monitor import Monitor
+from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.cluster.connections import create_document_response
@@ -85,11 +85,12 @@ class AdminService:
         return await self._monitor.collect_dashboard(request.requires_quorum)
 
     def _get_server_key(self, includes_private_key: bool) -> documents.ServerKey:
-        public_key = derive_public_key(self._server_private_key)
-        if not includes_private_key:
-            return documents.ServerKey(public_key, b"")
-        logger.info("exported the server key to an administrator")
-        return documents.ServerKey(public_key, self._server_private_key)
+        key = self._server_private_key
+        if includes_private_key:
+            logger.warning("exported the server key to an administrator")
+        return documents.ServerKey(
+            derive_public_key(key), key if includes_private_key else b"", derive_metrics_token(key)
+        )
 
     async def _wait_for_due_round(self) -> None:
         round_index = self._follower.state.round_index
