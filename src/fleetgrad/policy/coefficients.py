@@ -16,15 +16,17 @@ DIGEST_SIZE = 16
 class Block(NamedTuple):
     values: IntArray
     digest: bytes
+    """The uint16 index of the block, then BLAKE2b-128 of the values."""
 
 
-def create_block(values: IntArray) -> Block | None:
+def create_block(block_index: int, values: IntArray) -> Block | None:
     """Return an immutable copy of `values` with its digest, or None if they are all zero."""
     values = values.astype("<i4")
     if not values.any():
         return None
     values.flags.writeable = False
-    return Block(values, hashlib.blake2b(values.tobytes(), digest_size=DIGEST_SIZE).digest())
+    digest = hashlib.blake2b(values.tobytes(), digest_size=DIGEST_SIZE).digest()
+    return Block(values, block_index.to_bytes(2, "little") + digest)
 
 
 class Coefficients:
@@ -55,7 +57,7 @@ class Coefficients:
         blocks = list(self._blocks)
         blocks += [None] * (max(deltas, default=-1) + 1 - len(blocks))
         for block_index, delta in deltas.items():
-            blocks[block_index] = create_block(self.get_block(block_index) + delta)
+            blocks[block_index] = create_block(block_index, self.get_block(block_index) + delta)
         return Coefficients(self.block_size, blocks)
 
     def list_changed_blocks(self, base: "Coefficients") -> list[int]:
@@ -75,8 +77,6 @@ class Coefficients:
 
     @cached_property
     def digest(self) -> bytes:
-        """BLAKE2b-128 over (uint16 index, BLAKE2b-128 of the values) of each nonzero block, in order."""
-        parts = [
-            index.to_bytes(2, "little") + block.digest for index, block in enumerate(self._blocks) if block
-        ]
+        """BLAKE2b-128 over the digest of each nonzero block, in order."""
+        parts = [block.digest for block in self._blocks if block]
         return hashlib.blake2b(b"".join(parts), digest_size=DIGEST_SIZE).digest()

@@ -110,7 +110,7 @@ class PolicyStore:
         query = "SELECT CAST(data AS BLOB) FROM checkpoints WHERE block_index = ? AND version = ?"
         for (data,) in self._database.fetch_rows(query, block_index, checkpoint_version):
             with contextlib.suppress(UpdateDecodeError, KeyError):
-                return create_block(self._decode_update(data or b"")[block_index])
+                return create_block(block_index, self._decode_update(data or b"")[block_index])
         raise self._database.report_damage(
             f"table=checkpoints has no valid block_index={block_index} at version={checkpoint_version}"
         )
