@@ -17,4 +17,4 @@ replica that accepts it. An administrator's certificate is therefore revoked by 
 Finishing too early loses no data, but cuts a restarted replica off from those that are not rotated. `--finish`
 therefore first connects to each admin port while trusting only the new authority.
 
-The server key of the agent protocol is not covered. Replacing it means provisioning every device again.
+The server key of the agent protocol is not covered. See [server-key.md](server-key.md).
