@@ -119,3 +119,14 @@ So the cookie costs 0.13 at 600 s and 0.05 at 200 s. Two more ways to save its r
 The first agent asked for an outcome only after the submission's own reply had come back, so an outcome took two round trips,
 and with windows of 3 rounds that is more than the 16 submissions that the outbox holds. The query now leaves as soon as it would arrive after the
 slot. If the submission was lost, the answer is `UNKNOWN`, which also triggers the retransmission.
+
+## Timeouts after a reconnection storm
+
+At 150,000 online, the agents of a killed replica waited up to 29 s. Their only round-trip samples came from the start-up
+storm (median 5.6 s), and a later sample of 0.05 s *raised* the timeout, through the deviation. One of the first four samples
+that is under a quarter of the estimate now replaces it. Later ones do not, since a link whose delay varies widely would
+then time out constantly.
+
+Rejected: keeping the first timeout of 4 s until two more replicas have been tried, which would cut the wait behind three silent
+replicas from 72 to 32 s. The extra probes hurt slow links. In the power-cut test, over 24 seeds, the controller that crashes every
+17 steps had 18.5 gradients applied without the change, 15.6 with one more probe, and 8.8 with two.

@@ -173,6 +173,16 @@ def test_failures_visit_every_replica_before_repeating_one(replica_count):
         assert visited == set(range(replica_count))
 
 
+def test_early_fast_sample_replaces_those_of_a_storm_but_a_late_one_does_not():
+    timeouts = []
+    for slow_sample_count in (2, 10):
+        link = Link(3, random.Random(0))
+        for seconds in [10.0] * slow_sample_count + [0.05]:
+            link.record_round_trip(seconds)
+        timeouts.append(link.timeout_seconds)
+    assert timeouts[0] < 2 and timeouts[1] > 10
+
+
 def test_pause_holds_few_submissions_and_ends_by_itself():
     world = World(SMALL_SPEC)
     controller = Controller(world)

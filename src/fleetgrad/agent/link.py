@@ -10,6 +10,8 @@ _TIMEOUT_MARGIN_SECONDS = 1.5
 _FIRST_RETRY_SPREAD_SECONDS = 8.0
 _MAX_BACKOFF_SECONDS = 240.0
 _FAILURE_COUNT_FOR_OUTAGE = 3
+_PROVISIONAL_SAMPLE_COUNT = 3
+"""The first samples may include the queues of a reconnection storm. A much lower one replaces them."""
 
 
 class Link:
@@ -23,7 +25,7 @@ class Link:
         self._stride = rng.choice([n for n in range(1, replica_count + 1) if math.gcd(n, replica_count) == 1])
         """A step that visits every replica before it repeats one."""
         self._rng = rng
-        self._failure_count = 0
+        self._failure_count = self._sample_count = 0
 
     @property
     def has_outage(self) -> bool:
@@ -43,7 +45,9 @@ class Link:
 
     def record_round_trip(self, seconds: float) -> None:
         """Smooth as TCP does. Every request has its own nonce, so late replies are valid samples."""
-        if self.round_trip_seconds is None:
+        is_provisional = self._sample_count <= _PROVISIONAL_SAMPLE_COUNT
+        self._sample_count += 1
+        if self.round_trip_seconds is None or (is_provisional and seconds < self.round_trip_seconds / 4):
             self.round_trip_seconds, self.deviation_seconds = seconds, seconds / 12
             return
         deviation_seconds = 0.75 * self.deviation_seconds + 0.25 * abs(seconds - self.round_trip_seconds)
