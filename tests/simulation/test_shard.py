@@ -1,3 +1,5 @@
+import itertools
+
 import numpy as np
 import pytest
 
@@ -100,3 +102,12 @@ def test_running_ahead_changes_nothing_that_agents_or_gateway_observe(tmp_path):
     assert statistics[0].byte_count == statistics[1].byte_count
     assert statistics[0].outcome_counts == statistics[1].outcome_counts
     assert statistics[0].online_seconds == pytest.approx(statistics[1].online_seconds)
+
+
+def test_live_backlog_is_processed_in_batches_and_each_event_reads_the_clock(tmp_path):
+    fleet, times = RecordedFleet(tmp_path / "archive.sqlite"), itertools.count(60.0, 0.001)
+    fleet.shard.run_due_events(times.__next__, max_count=10)
+    assert next(times) == pytest.approx(60.01)
+    fleet.shard.run_due_events(times.__next__, max_count=5000)
+    arrival_times = [now for _, now, _, _ in fleet.arrivals]
+    assert len(set(arrival_times)) == len(arrival_times) > 10

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import os
 import socket
 import time
@@ -26,6 +27,8 @@ from fleetgrad.simulation.statistics import FleetStatistics
 
 _BATCH_INTERVAL_SECONDS = 0.1
 _MAX_SLEEP_SECONDS = 0.05
+_EVENTS_PER_ITERATION = 256
+"""Replies are read between these batches."""
 
 
 class LiveWorker:
@@ -53,6 +56,7 @@ class LiveWorker:
     def run(self, start_time: float) -> FleetStatistics:
         """Run for the scenario's duration from `start_time` on the system's monotonic clock."""
         self._start_time = start_time
+        gc.set_threshold(100_000)  # at the default, the cyclic collector scans all agents again and again
         try:
             uvloop.run(self._run())
         finally:
@@ -70,14 +74,16 @@ class LiveWorker:
             self._scenario.fleet.transport, self._provisioning.replicas, time_scale
         ) as self._transport:
             gradient_task = asyncio.create_task(self._compute_gradients())
-            while (now := self._get_fleet_time()) < end_time and os.getppid() == self._parent_pid:
+            while self._get_fleet_time() < end_time and os.getppid() == self._parent_pid:
                 if gradient_task.done():
                     gradient_task.result()
                 self._has_new_events.clear()
-                self._shard.run_until(now, is_live=True)
-                sleep_seconds = min((self._shard.next_event_time - now) / time_scale, _MAX_SLEEP_SECONDS)
+                self._shard.run_due_events(self._get_fleet_time, _EVENTS_PER_ITERATION)
+                idle_seconds = (self._shard.next_event_time - self._get_fleet_time()) / time_scale
+                sleep_seconds = min(max(idle_seconds, 0.002), _MAX_SLEEP_SECONDS) if idle_seconds > 0 else 0
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._has_new_events.wait(), max(sleep_seconds, 0.002))
+                    async with asyncio.timeout(sleep_seconds):
+                        await self._has_new_events.wait()
             gradient_task.cancel()
 
     def _transmit(self, member: Member, transmission: Transmission, now: float) -> None:

@@ -117,15 +117,25 @@ class Shard(AgentListener):
     def next_event_time(self) -> float:
         return self._events[0][0] if self._events else math.inf
 
-    def run_until(self, end_time: float, is_live: bool = False) -> None:
-        """Process the events up to `end_time`.
+    def run_due_events(self, get_time: Callable[[], float], max_count: int) -> None:
+        """On a live clock, process up to `max_count` due events.
 
-        On a live clock they all happen now. In virtual time each has its own time, so an honest member that
-        waits for a gradient sits out until `submit_job`, which may then put its submission in the past.
+        Each reads the clock, so that a backlog does not start a timeout before its request is sealed.
+        """
+        for _ in range(max_count):
+            if self.next_event_time > (now := get_time()):
+                return
+            self._handle_event(heapq.heappop(self._events), now, is_live=True)
+
+    def run_until(self, end_time: float) -> None:
+        """In virtual time, process the events up to `end_time`.
+
+        Each has its own time, so an honest member that waits for a gradient sits out until `submit_job`,
+        which may then put its submission in the past.
         """
         while self.next_event_time <= end_time:
             event = heapq.heappop(self._events)
-            self._handle_event(event, end_time if is_live else event[0], is_live)
+            self._handle_event(event, event[0], is_live=False)
 
     def run_ahead(self, end_time: float) -> None:
         """In virtual time, process the events up to `end_time` that cannot depend on the coordinator.
