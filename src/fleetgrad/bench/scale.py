@@ -15,7 +15,7 @@ from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.bench.load_study.reconnection import read_client_timings
 from fleetgrad.config.scenario import Scenario, create_scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
-from fleetgrad.errors import FleetgradError
+from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.simulation.history.checker import check_history
@@ -25,6 +25,8 @@ from fleetgrad.simulation.workers import count_usable_cores
 
 _SETTLING_SECONDS = 60.0
 _STORM_SECONDS = 90.0
+_MIN_STEADY_SECONDS = 90.0
+"""Three rounds, so that the leader is killed between two of them."""
 _RETRY_SECONDS = 15.0
 """Later fetches are not counted: the storm takes their agents offline before they can retry."""
 _AGENTS_PER_WORKER = 8000
@@ -107,21 +109,21 @@ def _summarize_clients(history_directory: Path, steady_time: float, storm_time: 
 
 
 def _summarize_rounds(
-    client: AdminClient, first_index: int, steady_time: float, end_time: float
+    client: AdminClient, first_index: int, start_time: float, end_time: float
 ) -> dict[str, Any]:
     entries = map(decode_entry, client.read_entries(first_index))
+    timed_rounds = [(entry.unix_time, entry.body) for entry in entries if isinstance(entry.body, Round)]
     rounds = [
-        (e.unix_time, e.body)
-        for e in entries
-        if isinstance(e.body, Round) and steady_time <= e.unix_time <= end_time
+        (unix_time - previous_time - previous.next_close_seconds, body)
+        for (previous_time, previous), (unix_time, body) in pairwise(timed_rounds)
+        if start_time <= unix_time <= end_time
     ]
-    delays = [end - start - body.next_close_seconds for (start, body), (end, _) in pairwise(rounds)]
     return {
         "round_count": len(rounds),
         "committed_versions": sum(body.step is not None for _, body in rounds),
-        "max_close_to_entry_seconds": max(delays),
+        "max_close_to_entry_seconds": max((delay for delay, _ in rounds), default=math.inf),
         "submissions_per_second": sum(body.row_count for _, body in rounds if body.step)
-        / (end_time - steady_time),
+        / (end_time - start_time),
     }
 
 
@@ -139,6 +141,10 @@ def run_scale_benchmark(
     `--set fleet.online_count=ONLINE` and a large enough `fleet.enrolled_count`. Killing its leader and
     measuring its memory are then up to you.
     """
+    if steady_seconds < _MIN_STEADY_SECONDS:
+        raise InputError(f"steady_seconds={steady_seconds} is below the minimum of {_MIN_STEADY_SECONDS}")
+    if enrolled < 2 * online:
+        raise InputError(f"enrolled={enrolled} is below twice online={online}, which the storm needs")
     scenario = _create_scale_scenario(enrolled, online, steady_seconds)
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as temporary, contextlib.ExitStack() as stack:
         history_directory, cluster = Path(temporary) / "history", None
@@ -163,9 +169,11 @@ def run_scale_benchmark(
             raise FleetgradError(f"the clients' history has violation_count={violation_count}")
         steady_time = observer.start_unix_time + _SETTLING_SECONDS
         storm_time = steady_time + steady_seconds
+        storm_rounds = _summarize_rounds(client, first_index, storm_time, storm_time + _STORM_SECONDS)
         return {
             **_summarize_clients(history_directory, steady_time, storm_time),
             **_summarize_rounds(client, first_index, steady_time, storm_time),
+            **{f"storm_{name}": value for name, value in storm_rounds.items()},
             "killed_replica": observer.killed_replica,
             "steady_core_count": observer.steady_core_count,
             "max_replica_resident_bytes": observer.max_replica_bytes or None,
