@@ -54,6 +54,8 @@ class DecisionStore:
         self._database = database
         self._entries = entries
         self._get_manifest = lru_cache(_CACHED_MANIFEST_COUNT)(self._read_manifest)
+        self._last_manifest: ManifestIndex | None = None
+        """Of the last decision that was found. A round's acknowledgements then need no query."""
 
     def add_round(self, entry: Entry) -> None:
         execute, keys = self._database.connection.execute, encode_json(ManifestIndex(entry).keys.tolist())
@@ -94,13 +96,15 @@ class DecisionStore:
         return record
 
     def find_decision(self, agent_index: int, sequence: int) -> Decision | None:
-        for key, entry_index in self._find_entry_indexes(
-            _ONE_KEY_QUERY, agent_index << 32 | sequence
-        ).items():
+        key, manifest = agent_index << 32 | sequence, self._last_manifest
+        if manifest is None or (record := manifest.find_record(key)) is None:
+            entry_index = self._find_entry_indexes(_ONE_KEY_QUERY, key).get(key)
+            if entry_index is None:
+                return None
             record = self._get_record(key, entry_index)
-            version = self._get_manifest(entry_index).version if record.code == OutcomeCode.APPLIED else 0
-            return Decision(record.digest, OutcomeCode(record.code), version)
-        return None
+            self._last_manifest = manifest = self._get_manifest(entry_index)
+        version = manifest.version if record.code == OutcomeCode.APPLIED else 0
+        return Decision(record.digest, OutcomeCode(record.code), version)
 
     def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
         encoded_keys = encode_json([agent_index << 32 | sequence for agent_index, sequence in keys])
