@@ -15,6 +15,7 @@ from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError
+from fleetgrad.storage.archive_schema import AGENT_CHECKSUM
 
 
 @pytest.fixture(scope="module")
@@ -46,12 +47,12 @@ def test_intact_archive_passes_also_after_a_restore(intact_path, tmp_path):
         ("UPDATE decisions SET sequence = sequence + 64 WHERE entry_index = 80", False),
         ("UPDATE decisions SET entry_index = 82 WHERE entry_index = 81", False),
         ("UPDATE agents SET is_revoked = 0", False),
-        ("UPDATE agents SET public_key = zeroblob(32) WHERE agent_index = 9", False),
         ("UPDATE checkpoints SET data = substr(data, 1, 50) WHERE version = 64", False),
         ("DELETE FROM checkpoints WHERE version = 64", False),
-        ("UPDATE agents SET name = CAST(x'ff' AS TEXT) WHERE agent_index = 9", False),
         ("DELETE FROM state", False),
         ("UPDATE decisions SET sequence = sequence + 64 WHERE entry_index = 10", True),
+        ("UPDATE agents SET public_key = zeroblob(32) WHERE agent_index = 9", True),
+        ("UPDATE agents SET name = CAST(x'ff' AS TEXT) WHERE agent_index = 9", True),
         ("INSERT INTO decisions VALUES (1, 1000, 10)", True),
         ("UPDATE versions SET entry_index = 9 WHERE version = 20", True),
         ("DELETE FROM rounds WHERE round_index = 20", True),
@@ -64,3 +65,17 @@ def test_changed_row_is_detected(intact_path, tmp_path, statement, is_complete):
         assert connection.execute(statement).rowcount > 0
     with pytest.raises(DamagedArchiveError):
         verify_archive(path, is_complete)
+
+
+@pytest.mark.parametrize(
+    "assignment", ["name = 'other'", "public_key = zeroblob(32)", 'labels_json = \'{"site":"south"}\'']
+)
+def test_changed_device_with_a_matching_checksum_is_detected(intact_path, tmp_path, assignment):
+    path = shutil.copyfile(intact_path, tmp_path / "archive.sqlite")
+    with contextlib.closing(Archive(path)) as archive:
+        archive.connection.executescript(
+            f"UPDATE agents SET {assignment} WHERE agent_index = 9; UPDATE agent_checksums SET checksum = "
+            f"(SELECT {AGENT_CHECKSUM} FROM agents WHERE agent_index = 9) WHERE agent_index = 9"
+        )
+    with pytest.raises(DamagedArchiveError, match="table=agents contradicts the entries"):
+        verify_archive(path)

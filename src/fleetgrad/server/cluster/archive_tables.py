@@ -3,8 +3,6 @@
 SQLite has no checksums. A changed key in `decisions` would let a submission be applied twice.
 """
 
-from collections.abc import Iterable
-
 import msgspec
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Round, decode_entry, hash_entry
@@ -30,39 +28,50 @@ _KEY_COUNT_QUERY = (
     "SELECT count(*) FROM json_each(?) CROSS JOIN decisions "
     "ON agent_index = value >> 32 AND sequence = value & 0xFFFFFFFF AND entry_index = ?"
 )
+_LABELS_DECODER = msgspec.json.Decoder(dict[str, str])
 
 
-def _agents_match(archive: Archive, entries: Iterable[Entry]) -> bool:
-    expected: dict[int, tuple[int, str, bytes, dict[str, str]]] = {}
-    revoked_indexes: set[int] = set()
-    for entry in entries:
+class _ExpectedAgents:
+    """The table that the entries imply. A hash stands for each row: a million decoded ones take 1 GB."""
+
+    def __init__(self) -> None:
+        self._names: dict[int, str] = {}
+        """By agent ID, in the order of the agent indexes."""
+        self._hashes: dict[int, int] = {}
+        self._revoked_indexes: set[int] = set()
+
+    def add_entry(self, entry: Entry) -> None:
         if isinstance(entry.body, Enrolment):
             for device in entry.body.devices:
                 agent_id = compute_agent_id(device.name)
-                index, name, *_ = expected.get(agent_id, (len(expected) + 1, device.name))
-                if name == device.name:
-                    expected[agent_id] = (index, name, device.public_key, device.labels)
+                if self._names.setdefault(agent_id, device.name) == device.name:
+                    self._hashes[agent_id] = hash((device.public_key, frozenset(device.labels.items())))
         elif isinstance(entry.body, Revocation):
-            revoked_indexes.update(index for index in entry.body.agent_indexes if 0 < index <= len(expected))
-    rows = archive.connection.execute(
-        "SELECT agent_id, agent_index, name, public_key, labels_json, is_revoked FROM agents"
-    ).fetchall()
-    return len(rows) == len(expected) and all(
-        expected.get(agent_id) == (index, name, public_key, msgspec.json.decode(labels_json))
-        and is_revoked == (index in revoked_indexes)
-        for agent_id, index, name, public_key, labels_json, is_revoked in rows
-    )
+            self._revoked_indexes.update(i for i in entry.body.agent_indexes if 0 < i <= len(self._names))
+
+    def matches_table(self, archive: Archive) -> bool:
+        rows = archive.connection.execute(
+            "SELECT agent_index, agent_id, name, is_revoked, public_key, labels_json "
+            "FROM agents ORDER BY agent_index"
+        )
+        for index, (agent_id, name) in enumerate(self._names.items(), 1):
+            row = rows.fetchone()
+            if row is None or row[:4] != (index, agent_id, name, index in self._revoked_indexes):
+                return False
+            if hash((row[4], frozenset(_LABELS_DECODER.decode(row[5]).items()))) != self._hashes[agent_id]:
+                return False
+        return rows.fetchone() is None
 
 
 def find_recent_mismatch(archive: Archive) -> str:
-    """Check what the next commits depend on, in time independent of the number of old decisions.
+    """Check what the next commits depend on, in time independent of the devices and the old decisions.
 
     Returns:
         The name of a table that contradicts the entries, or an empty string.
     """
     connection, state = archive.connection, archive.state
     archive.get_coefficients(state.version)
-    archive.agents.verify_agents()
+    archive.agents.count_agents()  # each row is verified when it is read
     # A submission decided before the minimum base version is stale, so it can never be applied.
     first_index = archive.entries.find_latest_version_entry(state.min_base_version).index
     for entry in archive.iterate_entries(first_index, state.head_index):
@@ -83,9 +92,8 @@ def _checkpoint_matches(archive: Archive, parent: State, state: State) -> bool:
 
 def find_any_mismatch(archive: Archive) -> str:
     """Check the derived tables against all entries. Returns as `find_recent_mismatch`."""
-    connection = archive.connection
-    if not _agents_match(archive, reversed(list(archive.entries.iterate_admin_entries()))):
-        return "agents"
+    connection, agents = archive.connection, _ExpectedAgents()
+    archive.agents.verify_agents()
     rounds = connection.execute("SELECT round_index, entry_index FROM rounds ORDER BY round_index")
     versions = connection.execute("SELECT version, entry_index FROM versions ORDER BY version")
     state: State | None = None
@@ -93,6 +101,7 @@ def find_any_mismatch(archive: Archive) -> str:
     for data in archive.entries.iterate_encoded_entries(1, archive.head_index):
         entry = decode_entry(data)
         parent, state = state, apply_entry(state, entry, hash_entry(data))
+        agents.add_entry(entry)
         if entry.step is not None and versions.fetchone() != (entry.step.version, entry.index):
             return "versions"
         if parent is not None and not _checkpoint_matches(archive, parent, state):
@@ -106,6 +115,7 @@ def find_any_mismatch(archive: Archive) -> str:
             bitmap_sum += int((((keys >> 5) % _MODULUS << (keys & 31)) % _MODULUS).sum())
     checks = {
         "state": state == archive.state,
+        "agents": agents.matches_table(archive),
         "versions": versions.fetchone() is None,
         "rounds": rounds.fetchone() is None,
         "decisions": connection.execute(_DECISION_SUM_QUERY).fetchall() == [(decision_count, decision_sum)],
