@@ -14,7 +14,11 @@ _IS_INTACT = (
     f"CASE WHEN name IS NOT NULL THEN checksum IS {AGENT_CHECKSUM} AND copy.agent_id IS agents.agent_id "
     "AND copy.agent_index IS agents.agent_index AND is_revoked IS (agents.agent_index IN revocations) END"
 )
-_HAS_LABEL = " AND EXISTS (SELECT 1 FROM json_each(labels_json) WHERE key = ? AND value = ?)"
+# The substring test is much faster than parsing, but also matches the end of a key that contains a quote.
+_HAS_LABEL = (
+    " AND CASE WHEN instr(labels_json, ?) "
+    "THEN EXISTS (SELECT 1 FROM json_each(labels_json) WHERE key = ? AND value = ?) END"
+)
 
 
 def _create_record(index: int, name: str, public_key: bytes, labels_json: str, revoked: int) -> AgentRecord:
@@ -113,7 +117,11 @@ class AgentStore:
         rows = self._database.fetch_rows(
             f"SELECT {_COLUMNS} FROM agents WHERE agent_index > ?{conditions} ORDER BY agent_index LIMIT ?",
             after_index,
-            *[text for item in labels.items() for text in item],
+            *[
+                text
+                for key, value in labels.items()
+                for text in (encode_json({key: value})[1:-1], key, value)
+            ],
             max_count,
         )
         self.verify_agents(after_index, rows[-1][0] if len(rows) == max_count else None)

@@ -129,7 +129,7 @@ def enrol_from_file(
     """Check the whole file, then write any provisioning files, and only then commit."""
     table = read_table(path, ["name"])
     rows, label_columns = _read_rows(table), _get_label_columns(table)
-    records = client.find_devices(rows)
+    records = client.find_devices(sorted(rows, key=compute_agent_id))  # reads the index sequentially
     changes, keyless_devices, updated_count = [], [], 0
     for name, (row_index, device) in rows.items():
         record = records.get(name)
