@@ -194,6 +194,32 @@ def test_other_tasks_run_between_slow_admissions_and_answers(worker, monkeypatch
     asyncio.run(run_test())
 
 
+def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeypatch):
+    answer, events = Gateway.answer, []
+
+    def answer_slowly(*arguments):
+        events.append("acknowledgement")
+        asyncio.get_running_loop().call_soon(events.append, "other task")
+        time.sleep(SLICE_SECONDS)
+        answer(*arguments)
+
+    async def run_test():
+        clients = worker.coordinator.clients
+        for client in clients:
+            worker.client = client
+            worker.send_request(submission=client.create_submission(), waits_for_outcome=True)
+        worker.send_request()
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await await_condition(lambda: worker.replies)
+            monkeypatch.setattr(Gateway, "answer", answer_slowly)
+            worker.coordinator.close_round()
+            await await_condition(lambda: len(events) == 2 * len(clients))
+        assert events == ["acknowledgement", "other task"] * len(clients)
+        assert len(worker.replies) == 1 + len(clients)
+
+    asyncio.run(run_test())
+
+
 def delay_old_fetches(monkeypatch, seconds):
     list_parts = UpdateSource.list_parts
 

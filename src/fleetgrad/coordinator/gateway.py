@@ -149,10 +149,13 @@ class Gateway:
             self._answer(exchange, now)
 
     def advance(self, now: float) -> None:
-        """React to the entries that were committed since the last call."""
+        self.answer(self.apply_entries(), now)
+
+    def apply_entries(self) -> list[Exchange]:
+        """React to the entries since the last call. Return the waiting exchanges that are due an `answer`."""
         state = self._committed.state
         if state.head_index == self._applied_index:
-            return
+            return []
         for entry in self._committed.iterate_entries(self._applied_index + 1, state.head_index):
             match entry.body:
                 case Round(manifest=manifest):
@@ -168,10 +171,11 @@ class Gateway:
                     for agent_index in agent_indexes:
                         self.pending.remove_agent(agent_index)
         self._applied_index = state.head_index
-        for key in [key for key, (slot_round, _) in self._waiting.items() if slot_round < state.round_index]:
-            exchange = self._waiting.pop(key)[1]
+        due_keys = [key for key, (slot_round, _) in self._waiting.items() if slot_round < state.round_index]
+        due_exchanges = [self._waiting.pop(key)[1] for key in due_keys]
+        for exchange in due_exchanges:
             exchange.request.waits_for_outcome = False
-            self._answer(exchange, now)
+        return due_exchanges
 
     def list_candidates(self, span: SlotSpan, block_index: int) -> list[Candidate]:
         """Return the pending submissions of the agents that have a slot in `span`. They stay pending."""

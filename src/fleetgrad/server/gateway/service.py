@@ -17,7 +17,7 @@ from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.admission import AdmissionQueue
 from fleetgrad.server.gateway.fair_queue import FairQueue, charge_device, charge_immediate_answer, is_in_debt
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, STATUS_PATH, CandidateQuery, GatewayStatus
-from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice
+from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, iterate_in_slices
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 CONFIRMATION_INTERVAL_SECONDS = 0.1
@@ -49,6 +49,8 @@ class GatewayService:
         self._queue = FairQueue()
         """Expensive requests whose head is confirmed. A later head is as good for them."""
         self._has_queued_exchanges = asyncio.Event()
+        self._due_batches: asyncio.Queue[list[Exchange]] = asyncio.Queue()
+        """The exchanges that waited for a round which is now committed."""
         self._is_confirmed = False
         self._refusal_reason: RefusalReason | None = None
         """Set after a failed confirmation. Requests are refused at once until one succeeds."""
@@ -60,7 +62,7 @@ class GatewayService:
 
     def _advance_gateway(self) -> None:
         self._gateway.round_close_time = self._follower.clock.close_time * self._time_scale
-        self._gateway.advance(self._get_fleet_time())
+        self._due_batches.put_nowait(self._gateway.apply_entries())
 
     def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
         self._gateway.receive(datagram, host, send, self._get_fleet_time(), has_connection)
@@ -74,6 +76,13 @@ class GatewayService:
             tasks.create_task(self.admission.admit_first_contacts())
             tasks.create_task(self._confirm_batches())
             tasks.create_task(self._serve_queue())
+            tasks.create_task(self._answer_due_exchanges())
+
+    async def _answer_due_exchanges(self) -> None:
+        """A large round's acknowledgements take long enough to make the learner's next pull time out."""
+        while True:
+            async for exchange in iterate_in_slices(await self._due_batches.get()):
+                self._answer_exchange(exchange)
 
     async def _confirm_batches(self) -> None:
         interval_seconds = max(
@@ -103,11 +112,8 @@ class GatewayService:
             batch += self._gateway.take_unconfirmed() + self._gateway.take_waiting()
             self._gateway.refuse(batch + self._queue.take_expired(math.inf), reason)
             return
-        time_slice, now = TimeSlice(), self._get_fleet_time()
-        for exchange in batch:
-            if time_slice.is_expired:
-                await asyncio.sleep(0)
-                time_slice, now = TimeSlice(), self._get_fleet_time()
+        async for exchange in iterate_in_slices(batch):
+            now = self._get_fleet_time()
             if self._gateway.is_routine(exchange) and not is_in_debt(exchange.session, now):
                 charge_immediate_answer(exchange.session, self._answer_exchange(exchange), now)
             else:

@@ -4,7 +4,12 @@ A head confirmation needs about five iterations of the loop, and a candidate pul
 about ten. Each waits for all other work in every iteration (journal/reconnection-storm.md).
 """
 
+import asyncio
 import time
+from collections.abc import AsyncIterator, Iterable
+from typing import TypeVar
+
+Item = TypeVar("Item")
 
 SLICE_SECONDS = 0.002
 
@@ -16,3 +21,13 @@ class TimeSlice:
     @property
     def is_expired(self) -> bool:
         return time.monotonic() >= self._end_time
+
+
+async def iterate_in_slices(items: Iterable[Item]) -> AsyncIterator[Item]:
+    """Yield `items`, and let the event loop run whenever the caller has used up a time slice."""
+    time_slice = TimeSlice()
+    for item in items:
+        if time_slice.is_expired:
+            await asyncio.sleep(0)
+            time_slice = TimeSlice()
+        yield item
