@@ -211,8 +211,8 @@ def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeyp
         worker.send_request()
         async with worker.run_service(), run_in_background(worker.confirm_heads()):
             await await_condition(lambda: worker.replies)
-            monkeypatch.setattr(Gateway, "answer", answer_slowly)
             worker.coordinator.close_round()
+            monkeypatch.setattr(Gateway, "answer", answer_slowly)
             await await_condition(lambda: len(events) == 2 * len(clients))
         assert events == ["acknowledgement", "other task"] * len(clients)
         assert len(worker.replies) == 1 + len(clients)
