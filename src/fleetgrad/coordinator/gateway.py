@@ -207,6 +207,9 @@ class Gateway:
                 self._waiting[key] = (outcome.value, exchange)
                 return
             outcomes.append(outcome)
+        if self._needs_cookie(exchange):
+            self._responder.refuse_exchange(exchange, RefusalReason.ADDRESS_UNVALIDATED)
+            return
         schedule = self._create_schedule(session, now)
         reply = Reply(exchange.cookie, schedule, exchange.is_address_validated, outcomes=tuple(outcomes))
         reply.is_rolled_back = is_rolled_back
@@ -216,6 +219,15 @@ class Gateway:
                 used_sequences = heapq.merge(held_sequences, decided_sequences, reverse=True)
                 reply.highest_sequence = find_recovery_sequence(used_sequences)
         self._send_reply(exchange, reply)
+
+    def _needs_cookie(self, exchange: Exchange) -> bool:
+        """Return True if a cached part alone is too large for the address, so no reply needs to be built."""
+        fetch = exchange.request.fetch
+        if fetch is None or exchange.is_address_validated or exchange.session.is_revoked:
+            return False
+        return self._updates.is_routine(fetch) and not may_send(
+            exchange, self._updates.list_parts(fetch)[0].data
+        )
 
     def _send_reply(self, exchange: Exchange, reply: Reply) -> None:
         fetch = exchange.request.fetch
