@@ -130,3 +130,7 @@ then time out constantly.
 Rejected: keeping the first timeout of 4 s until two more replicas have been tried, which would cut the wait behind three silent
 replicas from 72 to 32 s. The extra probes hurt slow links. In the power-cut test, over 24 seeds, the controller that crashes every
 17 steps had 18.5 gradients applied without the change, 15.6 with one more probe, and 8.8 with two.
+
+In a starved storm, all 750 agents that took over 40 s had one history: a timeout at a live but busy replica, a request to the dead
+one, the late reply that brought them back, and then the dead replica's timeout, which sent them to it again. A failure now counts
+only against the replica in use.

@@ -156,3 +156,10 @@ A reviewer's own environments (a bandit, a corridor, tanks) broke assumptions th
 
 These are not solved. Once such a task is learned, a gradient is either zero or one rare event, and the norms spread over a factor of ten. The norm rules then
 refuse 14% to 36% of the honest rows, on the corridor and the bandit with 10 and 100 agents. Those runs still end at the optimal return.
+
+## Where the chain starts
+
+A later trace under `ipm_noisy` (`scale=0.35, noise_scale=0.8`, seeds 1 to 9) showed that the group filters are only its last link. Modern houses' rows are 1.3 to 1.6
+medians long, so the norm rules give them a factor of 0.5 to 0.8. The colluders are short and have no lag, so theirs is 1.2 to 1.3. With neither the staleness weights nor the
+fall beyond 1.5 medians, the return at version 40 was better on 8 of 9 seeds: -2.93 against -3.08, where an honest run has -2.86. Without only the staleness weights, seed 4
+collapsed sooner. Both rules exist for other attacks and for slow links, and this was not run against those, so nothing changed.

@@ -183,6 +183,20 @@ def test_early_fast_sample_replaces_those_of_a_storm_but_a_late_one_does_not():
     assert timeouts[0] < 2 and timeouts[1] > 10
 
 
+def test_timeout_at_an_abandoned_replica_does_not_move_the_agent():
+    world = World(SMALL_SPEC)
+    controller = Controller(world, delay_seconds=7, jitter=0)  # its first reply follows its second request
+    link = controller.agent._channel.link
+    first_index = link.replica_index
+    world.dead_replicas = {link.get_next_replica_index()}
+    replica_indexes = set()
+    world.run_until(lambda: controller.replies, 15)
+    for _ in range(60):
+        world.run_for(1)
+        replica_indexes.add(link.replica_index)
+    assert replica_indexes == {first_index}
+
+
 def test_pause_holds_few_submissions_and_ends_by_itself():
     world = World(SMALL_SPEC)
     controller = Controller(world)

@@ -189,7 +189,8 @@ class Channel:
             )
 
     def _record_failure(self, sent: SentRequest, now: float) -> None:
-        if sent.request.counter > self._counter_at_link_event:
+        is_current_replica = sent.replica_index == self.link.replica_index
+        if is_current_replica and sent.request.counter > self._counter_at_link_event:
             self._counter_at_link_event = self._counter
             self.link.record_failure(now)
 
