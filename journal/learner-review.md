@@ -41,3 +41,29 @@ reproduces it. These are the shapes, up to 29 x 29, that then raise the flag:
 So that kernel computes on uninitialized stack memory, in lanes that it discards: every result was right. The collusion filter has
 five components at 80 to 95 rows, so it needs such a round and an AVX-512 processor. The line now uses `np.vecdot`. No test covers it,
 because that needs a C compiler and AVX-512.
+
+## Why `ipm_noisy` isolates a building type
+
+[Remembering colluders](remembering-colluders.md) describes the end of the chain: a stall, then an exclusion. To see its start, each
+row's factor in the aggregate was logged by building type. The runs used the small network (96 x 96, 16 blocks), 3,000 agents,
+`scale=0.35` and `noise_scale=0.8`. Nothing was changed as a result.
+
+- Colluders have no delay, so all of their rows have the full staleness weight. They also lower the median divergence, and so the
+  honest rows' weights. Their rows are short, so none is clipped. Around version 30 their mean factor was 1.2 to 1.3.
+- Modern houses are served badly at first, and their rows are then 1.3 medians long. Clipping, the norm weight and the staleness
+  weight left them a factor of 0.5 to 0.8. In an honest run they had 0.9, and a normal length within ten versions.
+- On seed 4 their rows stayed near 1.5 medians. The step size fell from 22 to 2 within an hour, because the schedule counts versions
+  and not progress. So does the correlation filter's wait for the policy to settle. The history's fraction reached 14% after an hour.
+
+| Return at version 40, seeds 1 to 9 | Mean | Worst | Best |
+|---|---|---|---|
+| Unchanged | -3.08 | -3.25 | -2.96 |
+| No norm weight beyond 1.5 medians | -3.02 | -3.07 | -2.97 |
+| No staleness weight | -2.95 | -3.11 | -2.90 |
+| Neither | -2.93 | -2.99 | -2.90 |
+| No attack, seeds 1 to 4 | -2.867 | -2.880 | -2.859 |
+| No attack and no staleness weight, seeds 1 to 4 | -2.874 | -2.889 | -2.856 |
+
+So the staleness weight gives this attack over half of its early effect. Removing it is not a fix yet: seed 4 then collapsed sooner, and
+slow links, other attacks and the full size were not run. The next thing to try is a full weight up to the divergence of all but the `f`
+oldest rows, instead of the median.
