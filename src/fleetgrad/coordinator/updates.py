@@ -9,7 +9,7 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
 
 _RECENT_VERSION_COUNT = 256
-_CACHED_PART_COUNT = 16_384
+_CACHED_PART_COUNT = 32_768
 """Of updates that are not routine. Their size grows with the policy, so the limit counts parts."""
 _CACHED_BLOCK_COUNT = 16_384
 

@@ -142,6 +142,11 @@ class Archive:
         return next((body.step.version for body in bodies if isinstance(body, Rollback)), 0)
 
 
-def open_replica_archive(path: Path) -> Archive:
-    """Open the archive as a reader that belongs to its replica."""
-    return Archive(path, read_only=True, reports_damage=True)
+def open_replica_archive(path: Path, page_cache_mib: int = 8) -> Archive:
+    """Open the archive as a reader that belongs to its replica.
+
+    Each commit empties a reader's page cache, so a larger one would only grow with the archive.
+    """
+    archive = Archive(path, read_only=True, reports_damage=True)
+    archive.connection.execute(f"PRAGMA cache_size = -{page_cache_mib * 1024}")
+    return archive

@@ -13,14 +13,6 @@ Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 _THREAD_COUNT = 4
-_PAGE_CACHE_KIB = 1024
-
-
-def open_admin_archive(path: Path) -> Archive:
-    """Open the archive with a small page cache: queries are scattered, and each commit empties it anyway."""
-    archive = open_replica_archive(path)
-    archive.connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
-    return archive
 
 
 class ArchiveReader:
@@ -39,7 +31,7 @@ class ArchiveReader:
     ) -> Result:
         def run_in_snapshot() -> Result:
             if not hasattr(self._thread_state, "archive"):
-                self._thread_state.archive = open_admin_archive(self._path)
+                self._thread_state.archive = open_replica_archive(self._path, page_cache_mib=1)
             archive: Archive = self._thread_state.archive
             with archive.connection:
                 archive.connection.execute("BEGIN")

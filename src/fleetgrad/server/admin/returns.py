@@ -14,8 +14,7 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.server.admin.documents import ReturnPoint
-from fleetgrad.server.admin.reader import open_admin_archive
-from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive import Archive, open_replica_archive
 
 EPISODE_COUNT = 256
 MAX_POINT_COUNT = 64
@@ -60,7 +59,7 @@ class ReturnEvaluator:
     def _run(self) -> None:
         self._is_requested.wait()
         try:
-            self._serve_requests(open_admin_archive(self._archive_path))
+            self._serve_requests(open_replica_archive(self._archive_path, page_cache_mib=1))
         except Exception:  # the metric goes missing, which has its own alert
             logger.exception("cannot evaluate the policy")
             self.points = []
