@@ -1,6 +1,7 @@
 """Nothing may use a client session after its process has closed it."""
 
 import asyncio
+import gc
 
 import aiohttp
 import pytest
@@ -30,6 +31,20 @@ def test_handler_of_a_disconnected_client_ends_with_its_server():
         assert task.done()
 
     asyncio.run(stop_server())
+
+
+def test_failed_attempt_of_a_cancelled_caller_logs_nothing(caplog):
+    async def close_session_first():
+        async with aiohttp.ClientSession() as session:
+            client = EtcdClient(session, f"http://127.0.0.1:{find_free_port()}")
+        caller = asyncio.create_task(client.read_confirmed(timeout_seconds=5))
+        asyncio.get_running_loop().call_soon(caller.cancel)
+        await asyncio.wait([caller])
+        assert caller.cancelled()
+
+    asyncio.run(close_session_first())
+    gc.collect()
+    assert "never retrieved" not in caplog.text
 
 
 def test_unexpected_error_of_an_attempt_reaches_the_caller_and_is_not_taken_for_a_lost_quorum():

@@ -193,13 +193,16 @@ class EtcdClient:
                     first_response.set_result(response)
 
         deadline = loop.time() + timeout_seconds
-        while (remaining_seconds := deadline - loop.time()) > 0:
-            attempt = loop.create_task(run_attempt())
-            self._attempts.add(attempt)
-            attempt.add_done_callback(self._attempts.discard)
-            await asyncio.wait([first_response], timeout=min(interval_seconds, remaining_seconds))
-            if first_response.done():
-                return first_response.result()
+        try:
+            while (remaining_seconds := deadline - loop.time()) > 0:
+                attempt = loop.create_task(run_attempt())
+                self._attempts.add(attempt)
+                attempt.add_done_callback(self._attempts.discard)
+                await asyncio.wait([first_response], timeout=min(interval_seconds, remaining_seconds))
+                if first_response.done():
+                    return first_response.result()
+        finally:
+            first_response.cancel()  # the attempts that still run have no caller to report to
         raise NoQuorumError(f"no quorum within timeout_seconds={timeout_seconds}: {last_error}")
 
     async def watch_key(self, key: bytes) -> AsyncIterator[None]:

@@ -96,9 +96,11 @@ async def serve_routes(
             raise FleetgradError(f"cannot listen on {host} port={port}: {error}") from error
         yield
     finally:
-        await runner.cleanup()
-        if cancelled_tasks := [task for task in handler_tasks if task and task.cancel()]:
-            await asyncio.wait(cancelled_tasks)
+        try:
+            await runner.cleanup()
+        finally:  # Ctrl-C sends SIGINT, and the supervisor's SIGTERM then cancels the cleanup
+            if cancelled_tasks := [task for task in handler_tasks if task and task.cancel()]:
+                await asyncio.wait(cancelled_tasks)
 
 
 def serve_internal_routes(
