@@ -69,3 +69,47 @@ stayed there from 80,000 versions on, so the caches explained only half of its g
 of the policy, whose last block is first trained at 61,440 versions; that is not confirmed. Repairing an empty disk took
 21 s before reads were verified, and 33 and 45 s after, on different machines: the verification of the copy now covers
 checkpoints, bitmaps and indexes.
+
+## Attributing the rest
+
+The guess above was half right. A thread in each process recorded glibc's `mallinfo2`, `sqlite3_memory_used`, Python's allocated blocks and
+the resident set every 15 s, and ended with a full collection and `malloc_trim`. With `rotation_versions=20`, every block is trained after
+10,240 versions, which reproduces a month's growth in five minutes.
+
+| Process | What grew | Evidence |
+|---|---|---|
+| Admin | The page caches of five connections, each allowed 32 MB | SQLite held 3 MB at first and 13 MB at the end |
+| Admin | Free memory in one malloc arena per thread, each at the peak of reading a whole policy | Free memory rose from 11 to 24 MB; live memory outside SQLite stayed at 29 MB |
+| Archiver | Its page cache, which is full after about 5,000 versions | 35 MB from then on |
+| Archiver, gateway, learner | 256 cached versions, each with two dictionaries of all trained blocks | 37 KB per version at 512 blocks; the archiver lost 9 MB with the fix |
+| Gateway | 128 cached updates of any size, 257 to earlier heads that nothing reads, and 256 old versions that each pin their own blocks | See below |
+| Learner | Nothing lasting: it keeps 105 to 120 MB of freed arrays for its next step, and a reading can catch 25 MB more | Live memory was 65 MB after every run |
+
+A suspected leak of TLS buffers in reference cycles, which the raised collector threshold would keep, was wrong: a full collection found
+under 400 objects and freed nothing measurable.
+
+The soak hid the gateway's real bound, because it sent one fetch every three seconds. It now sends 91 per replica about every two seconds,
+80 of them between random versions, and reports each phase's peak. The table is from an intermediate version of that load, with one
+sending thread, and from one run each on a busy machine.
+
+| MB at 2,000 and 20,000 versions | Before | Caches bounded by size | And one arena in the admin process |
+|---|---|---|---|
+| Admin | 134, 150 | 127, 147 | 126, 136 |
+| Gateway | 75, 155 | 78, 107 | 78, 115 |
+| Archiver | 88, 119 | 88, 111 | 87, 111 |
+
+A small page cache alone gained the admin process little, since the arenas kept the peak of other allocations. In the last run, the
+gateway rose from 105 to 115 MB while commits stalled and nothing emptied its page cache. Between real rounds that is the normal state, so
+readers now have 8 MB in place of 32. Among 500,000 devices a lookup took 18 to 22 µs with 32 MB, and 17 to 26 µs with 8 MB.
+
+The old gateway would have kept growing for months, which 100,000 versions do not show. On the archives of `experiments/fetch_flood.py`,
+with random pairs of versions:
+
+| Passes over all blocks | Growth before | After | CPU per fetch before | After |
+|---|---|---|---|---|
+| 1, three runs of 1,000 | 50 MB | 54 MB | 2.3 to 2.9 ms | 2.2 to 4.7 ms |
+| 10, which is seven months; one run of 600 | 409 MB | 88 MB | 51 ms | 41 ms |
+
+The times are from a saturated machine, and their ranges overlap; an online agent's fetch takes 1 to 2 µs in both. A first limit of
+16,384 parts saved another 18 MB, but 60 concurrent downloads of a whole policy then evicted each other and took 1.7 times as long, so the
+limit is 32,768. The 41 ms of a miss beyond the block caches' reach remains; the [fair queue](fetch-cost.md) bounds its effect.
