@@ -11,6 +11,8 @@ import msgspec
 from fleetgrad.errors import FleetgradError
 from fleetgrad.storage.archive_schema import open_database
 
+_JSON_ENCODER = msgspec.json.Encoder(order="sorted")
+
 
 class DamagedArchiveError(FleetgradError, sqlite3.DatabaseError):
     """The archive's content is wrong. A full or failing disk raises `sqlite3.OperationalError` instead."""
@@ -18,7 +20,7 @@ class DamagedArchiveError(FleetgradError, sqlite3.DatabaseError):
 
 def encode_json(value: Any) -> str:
     """Return `value` as a text column, or as the argument of SQLite's `json_each`."""
-    return msgspec.json.encode(value, order="sorted").decode()
+    return _JSON_ENCODER.encode(value).decode()
 
 
 def get_damage_report_path(archive_path: Path) -> Path:

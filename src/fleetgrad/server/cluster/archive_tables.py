@@ -9,6 +9,7 @@ from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Round, d
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import encode_json
 from fleetgrad.storage.decision_store import ManifestIndex
 from fleetgrad.storage.policy_store import get_checkpoint_version
 
@@ -28,7 +29,6 @@ _KEY_COUNT_QUERY = (
     "SELECT count(*) FROM json_each(?) CROSS JOIN decisions "
     "ON agent_index = value >> 32 AND sequence = value & 0xFFFFFFFF AND entry_index = ?"
 )
-_LABELS_DECODER = msgspec.json.Decoder(dict[str, str])
 
 
 class _ExpectedAgents:
@@ -45,7 +45,7 @@ class _ExpectedAgents:
             for device in entry.body.devices:
                 agent_id = compute_agent_id(device.name)
                 if self._names.setdefault(agent_id, device.name) == device.name:
-                    self._hashes[agent_id] = hash((device.public_key, frozenset(device.labels.items())))
+                    self._hashes[agent_id] = hash((device.public_key, encode_json(device.labels)))
         elif isinstance(entry.body, Revocation):
             self._revoked_indexes.update(i for i in entry.body.agent_indexes if 0 < i <= len(self._names))
 
@@ -58,7 +58,7 @@ class _ExpectedAgents:
             row = rows.fetchone()
             if row is None or row[:4] != (index, agent_id, name, index in self._revoked_indexes):
                 return False
-            if hash((row[4], frozenset(_LABELS_DECODER.decode(row[5]).items()))) != self._hashes[agent_id]:
+            if hash(row[4:]) != self._hashes[agent_id]:
                 return False
         return rows.fetchone() is None
 
