@@ -38,7 +38,7 @@ STAGES = {
     "during_archiving": Stage("archiver", _ARCHIVE, "_append_entry", "after"),
     "after_archiving": Stage("archiver", _ARCHIVE, "append_entries", "after"),
     "after_confirmation": Stage("gateway-0", _LOG, "confirm_head", "after"),
-    "before_acknowledgement": Stage("gateway-0", _GATEWAY, "advance", "after"),
+    "before_acknowledgement": Stage("gateway-0", _GATEWAY, "apply_entries", "after"),
 }
 
 
