@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import time
+from unittest.mock import patch
 
 import pytest
 
@@ -12,7 +13,7 @@ from fleetgrad.server.gateway.service import GatewayService
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
-from tests.coordinator.harness import SERVER_PRIVATE_KEY, Coordinator
+from tests.coordinator.harness import SERVER_PRIVATE_KEY, Client, Coordinator
 from tests.server.harness import await_condition, run_in_background
 
 
@@ -169,6 +170,23 @@ def test_full_queue_of_first_contacts_drops_only_further_first_contacts(worker, 
 
     monkeypatch.setattr("fleetgrad.server.gateway.admission.MAX_FIRST_CONTACTS", 1)
     asyncio.run(run_test())
+
+
+def test_unknown_agent_ids_are_dropped_with_one_query_per_batch(worker):
+    async def run_test():
+        receive, drops = worker.service.admission.receive_datagram, []
+        stranger = Client(worker.coordinator, "not-enrolled")
+        for datagram in [b"no header", *[stranger.seal(stranger.encode())] * 640]:
+            receive(datagram, "host", drops.append, False)
+        replies = worker.send_request(receive, fetch=Fetch(0))
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await await_condition(lambda: replies)
+        assert (drops, replies[0].part.target_version) == ([[]] * 641, 0)
+
+    agents = worker.follower.archive.agents
+    with patch.object(agents, "find_agents", wraps=agents.find_agents) as find_agents:
+        asyncio.run(run_test())
+    assert [len(call.args[1]) for call in find_agents.call_args_list] == [64] * 10 + [1, 1]
 
 
 @pytest.mark.parametrize("method_name", ["receive", "answer"])

@@ -73,12 +73,9 @@ class Gateway:
         """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
         self._responder = Responder(committed, server_private_key, self.counters)
 
-    def is_first_contact(self, datagram: bytes) -> bool:
-        """Return True if `receive` would have to look up the sender and derive its keys."""
-        try:
-            return read_agent_id(datagram) not in self._sessions
-        except EnvelopeError:
-            return False
+    def has_session(self, agent_id: int) -> bool:
+        """Return False if `receive` would have to look up the agent and derive its keys."""
+        return agent_id in self._sessions
 
     def receive(
         self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False

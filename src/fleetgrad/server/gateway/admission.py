@@ -8,37 +8,71 @@ import asyncio
 from collections import deque
 
 from fleetgrad.coordinator.gateway import Gateway, Send
+from fleetgrad.protocol.envelope import EnvelopeError, read_agent_id
 from fleetgrad.server.gateway.sockets import Receive
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice
+from fleetgrad.storage.agent_store import AgentStore
 
 MAX_FIRST_CONTACTS = 20_000
 """A few seconds of work. After a longer wait the agent has already tried another replica."""
+_LOOKUP_BATCH_SIZE = 64
+"""In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
+
+_Arrival = tuple[bytes, str, Send, bool]
 
 
 class AdmissionQueue:
-    def __init__(self, gateway: Gateway, admit: Receive) -> None:
+    def __init__(self, gateway: Gateway, agents: AgentStore, admit: Receive) -> None:
         self._gateway = gateway
+        self._agents = agents
         self._admit = admit
-        self._first_contacts: deque[tuple[bytes, str, Send, bool]] = deque()
+        self._unchecked: deque[tuple[int, _Arrival]] = deque()
+        """With the agent ID that each one claims."""
+        self._enrolled: deque[_Arrival] = deque()
         self._has_first_contacts = asyncio.Event()
 
+    def __len__(self) -> int:
+        return len(self._unchecked) + len(self._enrolled)
+
     def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
-        if not self._gateway.is_first_contact(datagram):
+        try:
+            agent_id = read_agent_id(datagram)
+        except EnvelopeError:
+            self._drop_datagram(datagram, send, "dropped_unauthenticated")
+            return
+        if self._gateway.has_session(agent_id):
             self._admit(datagram, host, send, has_connection)
-        elif len(self._first_contacts) < MAX_FIRST_CONTACTS:
-            self._first_contacts.append((datagram, host, send, has_connection))
+        elif len(self) < MAX_FIRST_CONTACTS:
+            self._unchecked.append((agent_id, (datagram, host, send, has_connection)))
             self._has_first_contacts.set()
         else:  # a refusal would need the session's keys
-            self._gateway.counters.update(bytes_received=len(datagram), dropped_first_contact=1)
-            send([])
+            self._drop_datagram(datagram, send, "dropped_first_contact")
 
     async def admit_first_contacts(self) -> None:
         while True:
             await self._has_first_contacts.wait()
             # Half a slice, so that answers keep up with admissions and their follow-up requests.
             time_slice = TimeSlice(SLICE_SECONDS / 2)
-            while self._first_contacts and not time_slice.is_expired:
-                self._admit(*self._first_contacts.popleft())
-            if not self._first_contacts:
+            while len(self) and not time_slice.is_expired:
+                if self._enrolled:
+                    self._admit(*self._enrolled.popleft())
+                else:
+                    self._check_next_batch()
+            if not len(self):
                 self._has_first_contacts.clear()
             await asyncio.sleep(0)
+
+    def _check_next_batch(self) -> None:
+        """Only filters: the gateway reads the record again, since a revocation may come before admission."""
+        batch = [self._unchecked.popleft() for _ in range(min(len(self._unchecked), _LOOKUP_BATCH_SIZE))]
+        records = self._agents.find_agents("agent_id", [agent_id for agent_id, _ in batch])
+        for agent_id, arrival in batch:
+            if agent_id in records:
+                self._enrolled.append(arrival)
+            else:
+                self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
+
+    def _drop_datagram(self, datagram: bytes, send: Send, counter_name: str) -> None:
+        self._gateway.counters["bytes_received"] += len(datagram)
+        self._gateway.counters[counter_name] += 1
+        send([])

@@ -42,7 +42,7 @@ class GatewayService:
         self._follower = follower
         self._log = log
         self._gateway = Gateway(follower.archive, server_private_key)
-        self.admission = AdmissionQueue(self._gateway, self.receive_datagram)
+        self.admission = AdmissionQueue(self._gateway, follower.archive.agents, self.receive_datagram)
         """The transports deliver datagrams here."""
         self._time_scale = follower.state.config.time_scale
         self._has_requests = asyncio.Event()
