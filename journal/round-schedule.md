@@ -24,6 +24,7 @@ rounds would be empty and would use up slots.
 A fixed timeout makes a frozen gateway delay every round, and always excludes one that is slower than the
 timeout. Health probes would have to run on standbys too. Chosen: wait 0.4 s, or twice the gateway's last response
 time up to 3 s, and 0.05 s for one that missed the last round. A late request keeps running, to measure that time.
+A round that would pause without the late responses [waits for them](reconnection-storm.md#late-gateways).
 
 ## Preparing on standbys
 

@@ -49,7 +49,7 @@ of jitter on the first retry: 28 s. One run each, both changes together.
 
 Two later runs took 70 and 59 s. In each, one surviving replica's gateways lost their head confirmation during the
 storm. The second run's logs were examined: that machine had 514 s of steal time against 1,050 s of work, and it was the new
-leader. Whether the fair queue, which gives expensive requests half of a worker's time, adds to the delay was not tested.
+leader. [The causes](reconnection-storm.md) have their own entry.
 
 ## What the scale benchmark left out
 
