@@ -21,10 +21,14 @@ def test_lost_decision_is_not_answered_as_unknown_and_is_repaired(tmp_path):
         submission = device.create_submission(0)
         outcome = device.wait_for_outcome(submission)
         assert device.query_outcome(config.address, submission) == outcome
+        # A gateway answers from the manifest that it used last. Another one makes it read the table again.
+        later_submission = device.create_submission(outcome.value)
+        later_outcome = device.wait_for_outcome(later_submission)
+        assert device.query_outcome(config.address, later_submission) == later_outcome
         # A stopped learner cannot notice the damage before the backup does.
         cluster.signal_process("replica-0", "learner", signal.SIGSTOP)
         with contextlib.closing(sqlite3.connect(config.archive_path, 60)) as connection, connection:
-            assert connection.execute("DELETE FROM decisions").rowcount == 1
+            assert connection.execute("DELETE FROM decisions").rowcount == 2
 
         run_command(directory, "backup", "create", tmp_path / "backup")  # tries replica-0 first
         verify_archive(tmp_path / "backup" / "archive.sqlite")
