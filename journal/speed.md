@@ -40,6 +40,74 @@ Not done:
 The first version of the benchmark gave every agent a slot in every round and lowered the adversary fraction to match
 the offered rate. That tunes the product to the load; it now uses a real window of four rounds.
 
+## Ingest fell back to the baseline
+
+Release 0.2.0 took 8,400 submissions a second, and `33c7887` took 9,800. The learners' logs showed two causes.
+
+1. **The step overran the round.** The filters added since the baseline make about ten passes over the round's rows,
+   and each allocated a new 100 MB matrix. A step on 28,000 rows took up to 2.6 s of a 2 s round, and a missed round
+   restarts the schedule. SciPy's `strmm`, which whitens the rows, also holds the GIL: 0.19 s with one thread and
+   0.24 s with four.
+2. **Acknowledgements made the next pull time out.** A worker answered its 4,600 waiting requests in one callback
+   of about 0.5 s, each with an SQL lookup. The learner waits 0.4 s, so rounds lost whole workers, and some paused.
+
+`bench ingest --rounds 8`. Each row adds one change to the row above; all are `15b1a40` with changes reverted or added.
+
+| Change | Submissions a second | Gateways' CPU | Learners' CPU | Pulls of 0.3 s or more, of 36 |
+|---|---|---|---|---|
+| Before | 8,400 (6,400 to 10,700) | 95 s | 23 s | 11 |
+| `a769ad7`: row-wise work in chunks of 512 rows, on up to 8 threads | 10,300 (9,700 to 10,500) | 109 s | 35 s | 15 |
+| `5c0117f`: acknowledge from the last manifest, without SQL | 11,700 (11,400 to 12,000) | 98 s | 37 s | 3 |
+| `11b5c7d`: acknowledge in slices of 2 ms | 12,100 (11,600 to 12,100) | 107 s | 37 s | 0 |
+
+The last gain is inside the range before it; it stays because no pull was late. CPU time is over the whole run, so it
+rises with the throughput. The threads cost the learner 15 to 30% more CPU per step.
+
+The wrong guess was that the step was the only cause. In a first comparison the threads alone gave 9,600 (8,300 to
+10,300) against the baseline's 9,300 (8,800 to 10,600), because the pulls then failed instead.
+
+The step alone, on 28,000 x 897 and 8 cores of a busy machine, one run each:
+
+| | Preparation | Decoding | Step |
+|---|---|---|---|
+| Before | 0.21 s | 0.06 s | 1.46 s |
+| Whitening as triangular panels of NumPy products, the history and the copies in chunks | 0.12 s | 0.06 s | 0.70 s |
+| Also the staleness correction, and the history's sums never built as one matrix | 0.14 s | 0.06 s | 0.71 s |
+
+The last row gained nothing there. It stays because it removes two of the large allocations: in a live learner on that
+virtual machine, the first write to a new matrix had a third of the samples. Up to 4,096 rows nothing is chunked, so
+Murrow's rounds and the history's sample of 3,000 give bit-identical results.
+
+Not done:
+
+- **Threads in BLAS.** One line, but `strmm` would still hold the GIL, and with it the election's heartbeat.
+- **Making glibc keep the freed matrices.** The learner would hold its peak memory for ever after one large round.
+- **One lookup per batch of new submissions.** The remaining query is about 8% of a gateway's time.
+
+The load is now the limit. Each of its 112,000 agents has one submission in flight, so when acknowledgements arrive
+after the next burst has begun, about every fourth round has 19,000 rows instead of 27,000. A blocking profiler
+(`py-spy record`) slowed the worker until it refused requests; the gateway's figures come from `SIGPROF` samples.
+
+## Operator commands on a million devices
+
+CPU seconds in one process, three alternating runs on a busy machine, `f7df9d4` against `7faa075`.
+
+| Change | Before | After |
+|---|---|---|
+| The check at start-up leaves the devices to the reads, which verify them | 3.0 (2.5 to 4.8) | 1.0 (0.8 to 2.1) |
+| A substring test before the labels are parsed; a search without a match | 3.0 (1.9 to 3.8) | 1.9 (1.6 to 2.0) |
+| The complete check keeps a hash per device, and decodes each entry once | 15.0 (14.9 to 18.2), 1,226 MB | 14.5 (11.5 to 17.3), 372 MB |
+| It also compares the labels as text | 14.5 (11.5 to 17.3) | 12.7 (9.6 to 13.0) |
+
+The complete check is nearly all of a first backup, and runs daily in each archiver, so its memory mattered most.
+Enrolling the same file again spent 18 s in random index lookups; in agent ID order the command fell from 34 s to 26 s
+(one run each). `agents revoke --label` fell from 12.4 s to 9.3 s, and its profile is flat.
+
+What failed: the remaining 1.6 s of a search verifies the skipped rows, and the guess was that the calls of Python's
+`crc32` cost that. They take 0.3 s; SQLite takes 1.2 s to build the text that is hashed, and `printf` or `hex` in place
+of `quote` changed nothing. Only a label index with its own redundancy would avoid the scan, which needs a new archive
+format. The rest of `cluster up` is the start of 18 processes: the imports alone take 3.5 s of CPU per replica.
+
 ## A reconnection storm
 
 With one of five replicas down, the last of 150,000 new agents was served after 73 s; the goal is 60. An agent that
