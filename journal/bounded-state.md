@@ -88,7 +88,7 @@ the resident set every 15 s, and ended with a full collection and `malloc_trim`.
 A suspected leak of TLS buffers in reference cycles, which the raised collector threshold would keep, was wrong: a full collection found
 under 400 objects and freed nothing measurable.
 
-The soak hid the gateway's real bound, because it sent one fetch every three seconds. It now sends 91 per replica about every two seconds,
+The soak hid the gateway's real bound, because it sent one fetch every three seconds. It now sends 91 per replica about every 3.5 s,
 80 of them between random versions, and reports each phase's peak. The table is from an intermediate version of that load, with one
 sending thread, and from one run each on a busy machine.
 
@@ -113,3 +113,8 @@ with random pairs of versions:
 The times are from a saturated machine, and their ranges overlap; an online agent's fetch takes 1 to 2 µs in both. A first limit of
 16,384 parts saved another 18 MB, but 60 concurrent downloads of a whole policy then evicted each other and took 1.7 times as long, so the
 limit is 32,768. The 41 ms of a miss beyond the block caches' reach remains; the [fair queue](fetch-cost.md) bounds its effect.
+
+The full run of `c41be5a` peaked at 795 MB up to 10,000 versions, 851 MB up to 40,000 and 860 MB overall, and served 175,812 of 176,631 fetches. The totals
+are above the earlier run's because they are peaks and the caches are full. Of the 56 MB between 10,000 and 40,000 versions, 27 are the learner's and 17 the
+gateway's, whose caches fill with requests. The learner's part is temporary: it was back at 280 MB during the pause.
+From 40,000 to 100,000 versions the admin process gained 4 MB, the gateway 3, and the archiver and etcd 2 each.
