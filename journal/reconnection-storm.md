@@ -4,7 +4,7 @@
 one had its policy after 70 and 59 s; the goal is 60. One round paused because 12 of 16 live gateway workers missed the
 learner's 0.4 s, and a replica lost its head confirmation.
 
-All timings here are from a busy 32-core machine with everything on loopback.
+Everything here ran on one 32-core machine over loopback, and except in the last section that machine was busy.
 
 ## The roofline
 
@@ -100,6 +100,9 @@ revocation can arrive in between.
 | X25519 from OpenSSL | 9, less the key derivation | Not built: a second implementation of `crypto_kx` |
 | Store derived keys in the archive | 53 | Not built: every backup would hold secrets |
 
+The batch's extra lookup costs about what the earlier refusal gains. Side by side on an overloaded machine, `first_contacts.py` gave 295 to 315 microseconds
+per served agent at `f7df9d4`, 311 to 337 with slices and the queue, and 317 to 399 in release 0.3.0. The release is no cheaper per agent; it loses no requests.
+
 ## Late gateways
 
 | Option | Verdict |
@@ -136,3 +139,16 @@ In all five runs one round of the storm paused. That is correct: the benchmark t
 A fifth of the agents use the killed leader, which is down for half of the steady period, so 8 to 9% of its fetches get no reply. None was refused. The p99
 of 29 s with retries came from the start of the benchmark, which is a storm too: those agents' only round-trip samples had a median of 5.6 s and a p99 of 10 s, and
 set their timeouts for the next 24 minutes. No gateway can answer for a dead replica, so this figure stays above the agent's margin of 1.5 s.
+
+## On an idle machine
+
+Three alternating runs of `bench scale --gateway-workers 4 --steady-seconds 90` at full size, on 32 idle cores.
+
+| Code | Last agent served | Fetches with retries, p99 | CPU of the whole run |
+|---|---|---|---|
+| `f7df9d4` | 12.3 to 12.8 s | 11 to 19 s | 2,145 to 2,307 s |
+| `c41be5a`, release 0.3.0 | 15.3 to 15.5 s | 4.9 to 6.5 s | 2,017 to 2,071 s |
+
+With enough cores the old gateways were already fast enough, and the storm's figure is 3 s worse. The floor is the dead replica's 4 s timeout plus
+8 s of jitter. The old generator started that timer at the storm's nominal time, and the new one when the request is sealed, after it has created
+its agents. That probably explains the difference; it was not timed alone. The changes help where CPU time is short. They have not been run on separate machines.
