@@ -111,3 +111,70 @@ baseline fell inside them. With a warm-up of 36 versions the ratio was 1.24.
 `make fault-test` first ran whole on nearly the code of `6982be0`: 73 tests passed in 45 minutes on four cores, with no
 failure to fix. Its campaigns use 300 agents, so the figures for 3,000 come from separate campaigns. Those at `0f96187`
 replace runs of 79, 79 and 22 faults on earlier commits, which had no violation either.
+
+## The audit of release 0.3.0
+
+Every change since 0.2.0 was read against the promises, and the campaigns then ran once each on `c41be5a`. docs/promises.md has
+the figures. They replace these, which had no violation either:
+
+| Run at `0f96187`, on an 8-core machine | Faults | Requests | Acknowledged | Versions | Slowest recovery |
+|---|---|---|---|---|---|
+| `--seed 11` | 81 | 447,186 | 60,093 | 234 | 8.8 s |
+| `--seed 12` | 81 | 451,860 | 57,368 | 230 | 19.0 s |
+| `--seed 13 --replica-count 5` | 81 | 513,658 | 74,267 | 283 | 14.9 s |
+
+`make fault-test` passed there with 74 tests in 44 minutes on five cores. Before 0.2.0, the slowest recovery in twelve campaigns of only
+damaged etcd databases and empty disks took 52 s, and the model's last honest agent recovered after 103 rounds at worst.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| The stage `before_acknowledgement` wrapped `Gateway.advance`, which the gateway's process no longer called | Its four faults waited 60 s for the stage, which ends a campaign. The default suite does not reach any stage | It wraps `apply_entries`, and now stops before the first acknowledgement |
+| Agent IDs that are not enrolled displaced new agents from the queue of first contacts | At 50,000 datagrams a second, 156 of 200 new agents got a policy, against 194 with 0.2.0 | Batched lookups; see reconnection-storm.md |
+| An agent that restarts after lost fetches can stay nearly silent for 85 minutes | One of 4,000 model schedules | Not fixed; see below |
+
+### The second checker
+
+It replays the log and the histories with its own code, and also checks what histories omit: the rollback flag, sequence recovery
+and, in the upgrade, the administrator's reads and writes. It made 6.2 million checks in the five runs. On a trial history it reported
+232 violations when one version's decisions were deleted, and 3,049 when requests were dated 0.5 s later.
+
+Its own probes were nearly useless in all runs but seed 25. In the sandbox a client has another source address for each replica, so a
+probe that rotates over the replicas never has a valid cookie: 57 were served with seed 21, and 13,221 once each kept to one replica.
+
+### Changed tests
+
+- `test_lost_decision_is_not_answered_as_unknown_and_is_repaired` needed a second decision to evict the cached manifest. It still
+  fails when the check for a missing row is removed.
+- Two corruptions of the `agents` table moved from the check at start to the complete check. That follows the product: an archive
+  over 30 MB now serves before all devices are verified, and each read still verifies its row.
+- The model answers a round's waiting requests at once and has no queue of first contacts. Only the service's tests and the
+  campaigns cover those two paths.
+
+### Unknown agent IDs, after the fix
+
+Each of three gateways had one worker, and received random IDs on loopback for 45 s. Meanwhile 200 new agents started, and had at least
+35 s. The releases alternated three times on seven cores.
+
+| Datagrams a second per gateway | Release | New agents with a policy | The slowest of each run | Online requests served |
+|---|---|---|---|---|
+| 20,000 | 0.2.0 | 600 of 600 | 0.11, 0.11, 0.11 s | 100% |
+| | 0.3.0 | 600 | 0.11, 0.11, 0.11 s | 100% |
+| 60,000 | 0.2.0 | 600 | 12.0, 10.6, 11.9 s | 98.9% |
+| | 0.3.0 | 600 | 0.12, 0.12, 0.11 s | 100% |
+| 100,000 | 0.2.0 | 589 | 25.6, 25.8, 26.3 s | 70% |
+| | 0.3.0 | 600 | 0.34, 0.40, 26.4 s | 99.4% |
+
+### A restart after lost fetches
+
+A lost fetch of eight parts reserves about 20 KB for 25 minutes. With seed 52243 an agent restarted with 277 KB reserved and 7 KB
+used. Replies to the old process could still arrive unseen, so the meter counts reservations as used 25 minutes later, and they leave
+the sliding hour after 85. The four slowest schedules all had this cause. The suite's 2,000 seeds pass, so only new seeds showed it.
+
+| Code, seeds 50000 to 53999 | Over the limit of 120 rounds | The four slowest, in rounds |
+|---|---|---|
+| 0.2.0 | 0 | 113, 116, 116, 117 |
+| 0.3.0 | 1 | 113, 114, 117, 153 |
+| Fetches of at most two parts while overdue requests reserve a quarter of the budget | 0 | 99, 99, 102, 108 |
+
+The slowest schedule of 0.2.0 has the same cause, so its zero is probably luck. The third variant is not in the release: it was tried only on
+these seeds, and gives no bound, since small reservations add up too.
