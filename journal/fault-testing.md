@@ -130,7 +130,7 @@ damaged etcd databases and empty disks took 52 s, and the model's last honest ag
 |---|---|---|
 | The stage `before_acknowledgement` wrapped `Gateway.advance`, which the gateway's process no longer called | Its four faults waited 60 s for the stage, which ends a campaign. The default suite does not reach any stage | It wraps `apply_entries`, and now stops before the first acknowledgement |
 | Agent IDs that are not enrolled displaced new agents from the queue of first contacts | At 50,000 datagrams a second, 156 of 200 new agents got a policy, against 194 with 0.2.0 | Batched lookups; see reconnection-storm.md |
-| An agent that restarts after lost fetches can stay nearly silent for 85 minutes | One of 4,000 model schedules | Not fixed; see below |
+| An agent that restarts after lost fetches can stay nearly silent for 85 minutes | One of 4,000 model schedules | Fewer parts per fetch after losses; see below |
 
 ### The second checker
 
@@ -176,5 +176,6 @@ the sliding hour after 85. The four slowest schedules all had this cause. The su
 | 0.3.0 | 1 | 113, 114, 117, 153 |
 | Fetches of at most two parts while overdue requests reserve a quarter of the budget | 0 | 99, 99, 102, 108 |
 
-The slowest schedule of 0.2.0 has the same cause, so its zero is probably luck. The third variant is not in the release: it was tried only on
-these seeds, and gives no bound, since small reservations add up too.
+The slowest schedule of 0.2.0 has the same cause, so its zero is probably luck. The third variant is in the release. On 4,000 further seeds, 60000 to 63999, it
+had no miss, and the slowest took 106 rounds. It gives no bound, since small reservations add up too. Counting reservations for less time would give one, and
+would break the byte budget, which ranks higher. Two simulated hours of 3,000 agents gave the same report with and without it, so the attack matrix was not restarted.

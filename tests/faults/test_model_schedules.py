@@ -24,6 +24,10 @@ def test_long_schedules_keep_every_promise_and_recover(first_seed):
     assert_promises_hold(range(first_seed, first_seed + SEEDS_PER_TEST), faulty_round_count=30)
 
 
+def test_agent_recovers_from_a_restart_after_many_lost_fetches():
+    assert_promises_hold([52243], faulty_round_count=30)
+
+
 def test_schedule_is_a_function_of_its_seed():
     assert run_fault_schedule(1) == run_fault_schedule(1) != run_fault_schedule(2)
 

@@ -18,6 +18,8 @@ _HEDGE_PACING_SHARE = 0.15
 _PACING_SECONDS = 900.0
 _RESERVABLE_SHARE = 0.2
 """Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
+_MAX_OVERDUE_SHARE = 0.25
+"""Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
 _SPARE_PART_COUNT_FOR_TWO = 5
 """An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
@@ -49,8 +51,9 @@ class Sender:
         spare_bytes = self._byte_budget - self._channel.meter.get_committed_bytes(now)
         spare_part_count = spare_bytes / self._channel.max_part_bytes
         min_part_count = 2 if spare_part_count >= _SPARE_PART_COUNT_FOR_TWO else 1
-        if self._channel.link.has_outage:
-            return min_part_count  # the reservations of lost probes would add up
+        is_lossy = self._channel.sum_overdue_bytes() > _MAX_OVERDUE_SHARE * self._byte_budget
+        if self._channel.link.has_outage or is_lossy:
+            return min_part_count  # the reservations of lost requests would add up
         return min(max(int(_RESERVABLE_SHARE * spare_part_count), min_part_count), MAX_PARTS_PER_REQUEST)
 
     def is_over_pace(self, now: float, budget_share: float = _PACING_SHARE) -> bool:
