@@ -88,6 +88,12 @@ The load is now the limit. Each of its 112,000 agents has one submission in flig
 after the next burst has begun, about every fourth round has 19,000 rows instead of 27,000. A blocking profiler
 (`py-spy record`) slowed the worker until it refused requests; the gateway's figures come from `SIGPROF` samples.
 
+In the final comparison, release 0.3.0 took 12,000, 7,300 and 12,300 a second, and the baseline 10,500, 9,800 and 10,700.
+The slow run closed three rounds in 11.5 s, so overruns are rarer but not gone. Its logs were not kept. The host withheld
+199 s of CPU time during the nine minutes that held that run, but also 186 s during those of the first, so that proves nothing.
+
+On 16 cores, 3 and 5 replicas with one and two workers each took 7,500, 8,600, 8,900 and 8,600 a second before these changes.
+
 ## Operator commands on a million devices
 
 CPU seconds in one process, three alternating runs on a busy machine, `f7df9d4` against `7faa075`.
@@ -154,3 +160,7 @@ matrix-product limit whatever the batch, and keeping freed memory gained 0 to 6%
 with 112 gradients over 30 processes the busiest would otherwise get twice the mean; that was not timed separately.
 
 [The way to 100](simulator-pipeline.md) has its own entry.
+
+On two cores of a busy machine with AVX-512 and `OPENBLAS_CORETYPE=Haswell`, `scenarios/small.toml` took 91 s (85 to 98) with
+release 0.2.0, against 103 s (97 to 118) with 0.1.0, and `fleetgrad demo` committed in 37 of its 40 rounds. On 32 cores,
+0.2.0 ran all of `murrow.toml` at 104 times real time (102 to 106), and 0.1.0 its first hour at 74 (71 to 75).
