@@ -164,3 +164,7 @@ with 112 gradients over 30 processes the busiest would otherwise get twice the m
 On two cores of a busy machine with AVX-512 and `OPENBLAS_CORETYPE=Haswell`, `scenarios/small.toml` took 91 s (85 to 98) with
 release 0.2.0, against 103 s (97 to 118) with 0.1.0, and `fleetgrad demo` committed in 37 of its 40 rounds. On 32 cores,
 0.2.0 ran all of `murrow.toml` at 104 times real time (102 to 106), and 0.1.0 its first hour at 74 (71 to 75).
+
+Release 0.3.0 runs all of it at 98.6 (98.2 to 98.7), below the goal. In alternating runs of the first hour it is 2% slower
+than 0.2.0, with 1% more CPU time and 1% more gradients. The other 3% may be the host, on which 0.2.0's first hour also fell
+from 83 to 80. The six hours were not alternated, and the difference was not profiled.
