@@ -71,3 +71,8 @@ With a busy loop on each core, as a model of a slower machine, one run each:
 
 It was throughput, not latency: a round has about 78 rows and needs 61, so a short backlog pauses it. The price is a
 return of -2.90 instead of -2.82, against the thermostat's -4.12.
+
+## Back under 100
+
+Release 0.3.0 measured 98.6. Hedged submissions add datagrams and about 2% more gradients. Raising the cyclic collector's threshold in the workers,
+which had helped the live fleet, gave 93.0 (87.0 to 93.9) against 89.7 (85.1 to 92.9) over 1.5 hours. The ranges overlap, and the fastest runs differ by 1%, so it was reverted.

@@ -1,7 +1,6 @@
 """Objects that live in worker processes and are called in lockstep."""
 
 import contextlib
-import gc
 import multiprocessing
 import os
 import pickle
@@ -27,7 +26,6 @@ def count_usable_cores() -> int:
 
 def _serve_calls(connection: Connection, factory: Callable[..., object], arguments: tuple[Any, ...]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent ends its workers
-    gc.set_threshold(100_000)  # at the default, the cyclic collector scans all agents again and again
     try:
         target = factory(*arguments)
         threadpool_limits(1)
