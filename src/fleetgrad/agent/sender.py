@@ -64,8 +64,7 @@ class Sender:
     def send_submission(self, submission: Submission, now: float) -> bool:
         """Return False if the budget does not allow it."""
         request = Request(self._identity.spec.fingerprint, 0, submission=submission)
-        self.is_over_budget = not self._send_request(request, None, _SUBMISSION_SHARE, now)
-        return not self.is_over_budget
+        return self._send_request(request, None, _SUBMISSION_SHARE, now)
 
     def hedge_submission(self, submission: Submission, now: float) -> None:
         """Send `submission` to the next replica too, while the agent uses little of its budget."""
@@ -77,10 +76,10 @@ class Sender:
         """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
         queries = self._outbox.list_due_queries(now)
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch, queries=queries)
-        self.is_over_budget = not self._send_request(request, base, _FETCH_SHARE, now)
-        if not self.is_over_budget:
+        is_sent = self._send_request(request, base, _FETCH_SHARE, now)
+        if is_sent:
             self._outbox.postpone_queries(queries, now + self._channel.link.timeout_seconds)
-        return not self.is_over_budget
+        return is_sent
 
     def _send_request(
         self,
@@ -94,6 +93,8 @@ class Sender:
         request.recovers_sequence = self._outbox.needs_recovery
         byte_limit = budget_share * self._byte_budget
         transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)
+        if not is_hedge:
+            self.is_over_budget = transmission is None
         if transmission is not None:
             self.transmissions.append(transmission)
             self._listener.record_request(self._identity.name, request, now)
