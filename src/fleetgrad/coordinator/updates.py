@@ -8,7 +8,8 @@ from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
 
-_RECENT_VERSION_COUNT = 256
+RECENT_VERSION_COUNT = 256
+"""Updates from this many latest versions are routine, so the archive keeps those versions in memory."""
 _CACHED_PART_COUNT = 32_768
 """Of updates that are not routine. Their size grows with the policy, so the limit counts parts."""
 _CACHED_BLOCK_COUNT = 16_384
@@ -19,7 +20,7 @@ class UpdateSource:
 
     def __init__(self, committed: CommittedState) -> None:
         self._committed = committed
-        self._get_routine_coefficients = lru_cache(_RECENT_VERSION_COUNT + 1)(committed.get_coefficients)
+        self._get_routine_coefficients = lru_cache(RECENT_VERSION_COUNT + 1)(committed.get_coefficients)
         self._routine_target_version = 0
         self._routine_updates: dict[int, list[UpdatePart]] = {}
         self._other_updates: OrderedDict[tuple[int, int], list[UpdatePart]] = OrderedDict()
@@ -67,7 +68,7 @@ class UpdateSource:
         return parts
 
     def _is_routine_version(self, version: int) -> bool:
-        return version == 0 or version > self._committed.state.version - _RECENT_VERSION_COUNT
+        return version == 0 or version > self._committed.state.version - RECENT_VERSION_COUNT
 
     def _get_coefficients(self, version: int) -> Coefficients:
         if self._is_routine_version(version):

@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import ChainError, Step
+from fleetgrad.coordinator.updates import RECENT_VERSION_COUNT
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Block, Coefficients, create_block
 from fleetgrad.policy.spec import PolicySpec
@@ -14,7 +15,6 @@ from fleetgrad.storage.archive_database import ArchiveDatabase
 from fleetgrad.storage.entry_store import EntryStore
 
 _CHECKPOINT_INTERVAL = 16
-_RECENT_VERSION_COUNT = 256
 _CACHED_OLD_VERSION_COUNT = 4
 """Recent versions share nearly all blocks. Each old one can hold a whole policy of its own."""
 _CACHED_BLOCK_COUNT = 2048
@@ -91,10 +91,10 @@ class PolicyStore:
 
     def _store_in_cache(self, version: int, coefficients: Coefficients) -> None:
         state = self._entries.state
-        is_old = state is not None and version <= state.version - _RECENT_VERSION_COUNT
+        is_old = state is not None and version <= state.version - RECENT_VERSION_COUNT
         cache = self._old_versions if is_old else self._recent_versions
         cache[version] = coefficients
-        if len(cache) > (_CACHED_OLD_VERSION_COUNT if is_old else _RECENT_VERSION_COUNT):
+        if len(cache) > (_CACHED_OLD_VERSION_COUNT if is_old else RECENT_VERSION_COUNT):
             cache.popitem(last=False)
 
     def _decode_update(self, data: bytes) -> dict[int, IntArray]:
