@@ -223,6 +223,34 @@ def test_repeating_a_killed_or_completed_submission_applies_it_once(fleet, enrol
     assert list_applied_sequences(fleet, device) == [first_lines[0]["sequence"]]
 
 
+def test_state_without_a_server_record_survives_and_so_does_a_new_device_key(fleet, enrol_device):
+    """Releases up to 0.3.0 saved the same `session` and `policy`, and no `server`."""
+    device = enrol_device("upgraded")
+    _, options = device.write_gradient()
+    expected_lines = device.run_command("submit", *options).lines
+    (device.state_directory / "server").unlink()
+    assert device.run_command("submit", *options).lines == expected_lines
+    device.identity = replace(device.identity, private_key=bytes(range(32)))
+    assert device.run_command("submit", *options).lines == expected_lines
+    assert list_applied_sequences(fleet, device) == [expected_lines[0]["sequence"]]
+
+
+@pytest.mark.usefixtures("submissions")
+def test_new_server_key_discards_the_versions_and_the_outcome_of_the_old_cluster(enrol_device, tmp_path):
+    device = enrol_device("moved")
+    _, options = device.write_gradient()
+    stale_options = (*options[:-1], "0")
+    device.run_command("submit", *stale_options, expected_status=EXIT_NOT_APPLIED)
+    with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+        new_fleet = SmallFleet(cluster.layout.directory, tmp_path)
+        device.identity = new_fleet.enrol_identity("moved")
+        result = device.run_command("submit", *stale_options)
+        assert "server_public_key changed" in result.error
+        assert list_applied_sequences(new_fleet, device) == [result.lines[0]["sequence"]]
+        assert_latest_policy(new_fleet, device.fetch_policy())
+        assert device.run_command("submit", *stale_options).lines == result.lines
+
+
 @pytest.mark.usefixtures("submissions")
 def test_stale_gradient_is_reported(enrol_device):
     device = enrol_device("stale")

@@ -97,7 +97,7 @@ static const char *parse_replicas(const char *array, provisioning *device) {
 const char *parse_provisioning(const char *object, provisioning *device) {
     field_reader reader = {.object = object};
     char name[MAX_DEVICE_NAME_SIZE];
-    uint8_t private_key[FG_KEY_SIZE], server_public_key[FG_KEY_SIZE];
+    uint8_t private_key[FG_KEY_SIZE], *server_public_key = device->server_public_key;
     check_field(&reader, "format_version",
                 read_unsigned(&reader, "format_version", UINT64_MAX) == FORMAT_VERSION);
     read_string(&reader, "name", name, sizeof name);

@@ -16,6 +16,7 @@ typedef struct {
 
 typedef struct {
     fg_keys keys;
+    uint8_t server_public_key[FG_KEY_SIZE];
     fg_model model;
     size_t replica_count;
     replica_address replicas[MAX_REPLICA_COUNT];

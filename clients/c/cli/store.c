@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <sodium.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -12,6 +13,11 @@
 enum {
     STORE_FORMAT_VERSION = 1
 };
+
+typedef struct {
+    record_header header;
+    uint8_t server_public_key[FG_KEY_SIZE];
+} server_record;
 
 static void lock_directory(const char *directory) {
     if (mkdir(directory, 0700) != 0 && errno != EEXIST)
@@ -64,6 +70,35 @@ static void save_record(const char *path, void *record, size_t size) {
     replace_file(path, record, size);
 }
 
+/* Versions and outcomes are valid in one cluster only, and the holder of a leaked key can forge them. */
+static void discard_cluster_state(state_store *store) {
+    session_record *session = store->session;
+    *session = (session_record){.header = session->header,
+                                .last_counter = session->last_counter,
+                                .last_sequence = session->last_sequence};
+    memset(store->policy, 0, store->policy_size);
+    store->policy->header = session->header;
+    save_session(store);
+    save_policy(store);
+}
+
+/* Releases up to 0.3.0 saved no server_record, so their state is assigned to the current key. */
+static void bind_to_server_key(state_store *store, const char *directory, const uint8_t key[FG_KEY_SIZE]) {
+    char *path = join_strings(directory, "/server");
+    server_record *server = load_record(path, sizeof *server, &store->session->header.owner);
+    if (memcmp(server->server_public_key, key, FG_KEY_SIZE) != 0) {
+        if (!sodium_is_zero(server->server_public_key, FG_KEY_SIZE)) {
+            fprintf(stderr, "warning: server_public_key changed; discarding the policy and the submission\n");
+            discard_cluster_state(store);
+        }
+        /* Saved last, so that the next start repeats an interrupted discard. */
+        memcpy(server->server_public_key, key, FG_KEY_SIZE);
+        save_record(path, server, sizeof *server);
+    }
+    free(server);
+    free(path);
+}
+
 void open_store(state_store *store, const char *directory, const provisioning *device) {
     lock_directory(directory);
     record_owner owner = {.format_version = STORE_FORMAT_VERSION, .agent_id = device->keys.agent_id};
@@ -76,6 +111,7 @@ void open_store(state_store *store, const char *directory, const provisioning *d
     /* Only a misused key takes the counter this far. With a new key it must start again. */
     if (store->session->last_counter > UINT32_MAX / 2)
         store->session->last_counter = 0;
+    bind_to_server_key(store, directory, device->server_public_key);
 }
 
 void save_session(state_store *store) {

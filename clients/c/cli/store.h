@@ -40,7 +40,8 @@ typedef struct {
     size_t policy_size;
 } state_store;
 
-/* Creates or loads the directory, and locks it until the process exits. A damaged file counts as absent. */
+/* Creates or loads the directory, and locks it until the process exits. A damaged file counts as absent.
+ * The policy and the submission that were saved under another server_public_key are discarded. */
 void open_store(state_store *store, const char *directory, const provisioning *device);
 void save_session(state_store *store);
 void save_policy(state_store *store);
