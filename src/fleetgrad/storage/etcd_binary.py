@@ -3,12 +3,16 @@
 import fcntl
 import logging
 import os
+import re
 import shutil
+import subprocess
 from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
 _PACKAGE_SPECIFICATION = "etcd >=3.4,<3.7"
+_SUPPORTED_VERSION_PATTERN = re.compile(r"etcd Version: 3\.[456]\.")
+"""Earlier versions have no non-voting members, and 3.7 removed a flag that the supervisor passes."""
 
 logger = logging.getLogger(__name__)
 
@@ -19,6 +23,7 @@ async def find_etcd_binary() -> Path:
     Concurrent first calls from several processes install it once; the others block until it is done.
     """
     if executable := shutil.which("etcd"):
+        _check_version(executable)
         return Path(executable)
     cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fleetgrad"
     prefix = cache_directory / "etcd"
@@ -28,9 +33,23 @@ async def find_etcd_binary() -> Path:
         except Exception as error:  # py-rattler's exceptions have no common base class.
             raise FleetgradError(
                 f"etcd is not on PATH, and installing it from conda-forge into {prefix} failed: {error}. "
-                "Install etcd 3.4 or newer (on Debian: apt-get install etcd-server)."
+                "Install etcd 3.4 to 3.6 (on Debian: apt-get install etcd-server)."
             ) from error
     return prefix / "bin" / "etcd"
+
+
+def _check_version(executable: str) -> None:
+    """The supervisor would take the exits of an unsupported etcd for damage, and discard a valid log."""
+    try:
+        output = subprocess.run([executable, "--version"], capture_output=True, text=True)
+    except OSError as error:
+        raise FleetgradError(f"cannot run {executable}: {error}") from error
+    if not _SUPPORTED_VERSION_PATTERN.search(output.stdout):
+        first_line = (output.stdout or output.stderr).partition("\n")[0]
+        raise FleetgradError(
+            f"{executable} --version prints {first_line!r}; expected version 3.4 to 3.6. "
+            "Replace it, or remove it from PATH to use conda-forge's."
+        )
 
 
 async def _install_etcd(prefix: Path) -> None:
