@@ -138,6 +138,8 @@ def test_hour_that_daylight_saving_repeats_is_read_in_order(read_column):
         (["2026-03-08 02:30"], "daylight saving skips"),
         (["2026-11-01 01:30"], "occurs twice"),
         (["2026-07-14 18:00 CST"], "abbreviation CST is ambiguous"),
+        (["2026-07-14 16.30"], "with colons"),
+        (["2026-07-14 08:00-09:00", "2026-07-14 16:00-19:00"], "line 3.*a range of times"),
         (["July 14 18:00"], "year, month or day is missing"),
         (["46217.75"], "a plain number"),
         ([""], "expected a date and time"),

@@ -26,6 +26,8 @@ _CURRENCY_PATTERN = re.compile("[$£¥€₹₩]")  # not ¢, which changes the 
 _INTEGER_PATTERN = re.compile(r"([+-]?\d{1,30})(?:[.,]0{1,2})?|[1-9]\d{0,2}(?:[,. '\u2019]\d{3}){1,9}")
 _NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
 TIME_OF_DAY_PATTERN = re.compile(r"\d{1,2}(?::\d\d){1,2}\s*(?:[AP]M)?|\d{1,2}\s*[AP]M", re.IGNORECASE)
+_FRACTIONAL_TIME_PATTERN = re.compile(r"\d[ T]\d\d(?::\d\d)?[.,]\d+(?:Z|[+-][\d:]+)?$")
+_MIN_UTC_OFFSET = timedelta(hours=-12)
 _END_OF_DAY_PATTERN = re.compile(r"(?<=[ T])24(?=:00(?::00)?(?![\d:]))")
 
 
@@ -105,6 +107,8 @@ def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
     text, midnight_count = _END_OF_DAY_PATTERN.subn("00", text)
     if re.fullmatch(r"\d{1,7}([.,]\d*)?", text):
         raise ValueError("a plain number; format the column as a date and time")
+    if _FRACTIONAL_TIME_PATTERN.search(text):  # `fromisoformat` would read 16.30 as 16:00:00.3
+        raise ValueError("separate hours, minutes and seconds with colons")
     try:
         value = datetime.fromisoformat(text)
     except ValueError:
@@ -120,6 +124,8 @@ def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
         )
         if value != other:
             raise ValueError("the year, month or day is missing") from None
+    if (value.utcoffset() or timedelta()) < _MIN_UTC_OFFSET:  # 16:00-19:00
+        raise ValueError("a range of times, or a UTC offset below -12:00; write one time per cell")
     return value + timedelta(days=midnight_count)
 
 
