@@ -17,9 +17,11 @@ from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.protocol.messages import Fetch, OutcomeCode
+from fleetgrad.server.admin.backup import ARCHIVE_FILE, VERIFICATION_FILE
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.server.cluster.tls import load_server_private_key
+from fleetgrad.storage.archive import DamagedArchiveError
 from tests.server.harness import (
     JOB,
     WireDevice,
@@ -218,6 +220,32 @@ def test_pause_holds_submissions_and_rollback_makes_them_stale(run, admin):
     assert commit_version(admin, device) == bad_version + 2
     actions = [entry["action"] for entry in run("training", "audit", "--limit", 4)]
     assert actions == ["resume", "rollback", "pause", "enrol"]
+
+
+def test_simulated_fleet_is_refused_by_a_cluster_with_a_real_device(run, admin):
+    enrol_wire_device(admin, "simulated-by-name")
+    enrolled_count = admin.get_status().enrolled_count
+    arguments = ("fleet", ROOT / "scenarios/small.toml")
+    with pytest.raises(InputError, match=r"has the real device name=.*--allow-real-devices"):
+        run(*arguments)
+    with pytest.raises(InputError, match="the scenario's policy is"):  # the next check
+        run(*arguments, "--allow-real-devices")
+    assert admin.get_status().enrolled_count == enrolled_count
+
+
+def test_backup_reports_damage_to_its_old_entries_within_a_day(run, admin, tmp_path):
+    enrol_wire_device(admin, "backed-up")
+    admin.resume_training()  # so that the enrolment is not the backup's last entry
+    run("backup", "create", tmp_path)
+    os.utime(tmp_path / VERIFICATION_FILE, (0, 0))
+    run("backup", "create", tmp_path)
+    archive_path = tmp_path / ARCHIVE_FILE
+    archive_path.write_bytes(archive_path.read_bytes().replace(b"backed-up", b"backed-UP"))
+    run("backup", "create", tmp_path)  # the previous run's verification is recent
+    os.utime(tmp_path / VERIFICATION_FILE, (0, 0))
+    for _ in range(2):
+        with pytest.raises(DamagedArchiveError, match="back up to a new directory"):
+            run("backup", "create", tmp_path)
 
 
 def test_configuration_is_validated_and_committed(run):

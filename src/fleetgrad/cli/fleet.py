@@ -13,6 +13,24 @@ from fleetgrad.errors import InputError
 application = create_application()
 
 
+def _check_no_real_devices(directory: Path) -> None:
+    """Only a cluster that runs in real time can be in production."""
+    from fleetgrad.server.admin_client import AdminClient
+    from fleetgrad.simulation.shard import format_member_name
+
+    client = AdminClient(directory)
+    if client.get_job().config.coordinator.time_scale != 1:
+        return
+    for device in client.iterate_devices({}):
+        index = device.name.rpartition("-")[2]
+        if not (device.is_revoked or (index.isdecimal() and device.name == format_member_name(int(index)))):
+            raise InputError(
+                f"the cluster in directory={directory} has the real device name={device.name!r}, whose "
+                "policy the simulated agents and adversaries would train; choose another --directory, "
+                "or pass --allow-real-devices"
+            )
+
+
 @application.command()
 def run_fleet(
     scenario_path: runs.ScenarioArgument,
@@ -28,6 +46,11 @@ def run_fleet(
         Path | None,
         typer.Option(file_okay=False, help="Records client histories here, for `fleetgrad check`."),
     ] = None,
+    # Off by default because simulated gradients are applied like any others. Turn it on to test real
+    # firmware among a simulated fleet (journal/unsafe-defaults.md).
+    allows_real_devices: Annotated[
+        bool, typer.Option("--allow-real-devices", help="Run although the cluster has other devices.")
+    ] = False,
     output_directory: runs.OutputDirectoryOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -38,6 +61,8 @@ def run_fleet(
         raise InputError(f"--shard-index {shard_index} is not below --shard-count {shard_count}")
     options = {"fleet.attack": attack, "seed": seed, "hours": hours}
     scenario = runs.load_scenario_with_options(scenario_path, overrides, options)
+    if not allows_real_devices:
+        _check_no_real_devices(directory)
     with runs.show_progress(scenario) as report_progress:
         result = run_live_fleet(
             scenario,

@@ -21,14 +21,18 @@ from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
-from fleetgrad.server.cluster.archive_checks import receive_archive_file, remove_database
+from fleetgrad.server.cluster.archive_checks import receive_archive_file, remove_database, verify_archive
 from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
 from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 ARCHIVE_FILE = "archive.sqlite"
+VERIFICATION_FILE = "verified"
+"""Empty. Its modification time is that of the archive's last complete verification."""
 
+_VERIFICATION_INTERVAL_SECONDS = 86_400.0
 _DOWNLOAD_TIMEOUT_SECONDS = 600.0
 """For starting a download. A replica sends no file during its own verification, which takes minutes."""
 _RETRY_INTERVAL_SECONDS = 1.0
@@ -100,6 +104,18 @@ def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
         archive.append_entries(page)
 
 
+def _verify_if_due(backup_directory: Path) -> None:
+    """Appending reads few old rows, so their damage would otherwise be found only by a restore."""
+    path = backup_directory / VERIFICATION_FILE
+    if path.exists() and abs(time.time() - path.stat().st_mtime) < _VERIFICATION_INTERVAL_SECONDS:
+        return
+    try:
+        verify_archive(backup_directory / ARCHIVE_FILE)
+    except DamagedArchiveError as error:
+        raise DamagedArchiveError(f"{error}; check the disk, and back up to a new directory") from error
+    path.touch(0o600)
+
+
 def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
     """Create a backup, or extend an existing one of the same log to the current head."""
     archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
@@ -117,10 +133,12 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
             if is_new:
                 remove_database(archive_path)
                 _download_archive(client, archive_path)
+                (backup_directory / VERIFICATION_FILE).touch(0o600)
             with contextlib.closing(Archive(archive_path)) as archive:
                 previous_index = 0 if is_new else archive.head_index
                 _copy_new_entries(client, archive)
                 state = archive.state
+            _verify_if_due(backup_directory)
         return BackupReport(
             head_index=state.head_index,
             head_hash=state.head_hash.hex(),
@@ -146,6 +164,19 @@ def _copy_archive(backup_directory: Path, path: Path) -> None:
             shutil.copyfile(wal_path, f"{path}-wal")
 
 
+def _check_clock(archive: Archive, unix_time: float) -> None:
+    """A restore takes its version number from the clock, so an early one would reuse the lost numbers.
+
+    The times of later entries are not compared: one replica's wrong clock must not prevent a restore.
+    """
+    min_unix_time = max(archive.state.version / 1000, archive.entries.read_entry(GENESIS_INDEX).unix_time)
+    if unix_time <= min_unix_time:
+        raise InputError(
+            f"this machine's clock has unix_time={unix_time:.0f}, but the cluster was created or last "
+            f"restored at unix_time={min_unix_time:.0f}; set the clock, or version numbers would be reused"
+        )
+
+
 def restore_backup(
     backup_directory: Path,
     cluster_directory: Path,
@@ -165,6 +196,7 @@ def restore_backup(
             _copy_archive(backup_directory, path)
             with contextlib.closing(Archive(path)) as archive:
                 backup_version, now = archive.state.version, time.time()
+                _check_clock(archive, now)
                 archive.append_entries([create_entry(archive.state, create_restore(archive, now), now)])
                 report = RestoreReport(backup_version, archive.state.version)
             create_cluster(cluster_directory, path, addresses, private_key)
