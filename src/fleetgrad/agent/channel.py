@@ -18,6 +18,7 @@ from fleetgrad.protocol.envelope import (
     EnvelopeError,
     SessionKeys,
     compute_agent_id,
+    read_own_nonce,
     read_request_nonce,
 )
 from fleetgrad.protocol.messages import (
@@ -33,6 +34,7 @@ _MAX_REPLY_SIZE_WITHOUT_PART = 200
 _REFUSAL_SIZE = 54
 _FIRST_FETCH_SIZE = 134
 """That of a reply with an empty update, so that version 0 needs no round trip for a cookie."""
+_ICMP_HEADER_SIZE = 8
 _MAX_COPY_COUNT = 2
 """The budget holds if the network delivers each datagram at most this often, within one timeout."""
 _MAX_COUNTER = 2**32 - 1
@@ -168,6 +170,21 @@ class Channel:
         release_time = min(now + self.link.timeout_seconds, sent.sent_time + MAX_ROUND_TRIP_SECONDS)
         self.meter.reserve_until(duplicate_bytes, release_time)
         return sent, reply
+
+    def expire_undelivered(self, datagram: bytes, now: float) -> SentRequest | None:
+        """End the timeout of the request that `datagram` starts. Return it if it was still awaited.
+
+        The report is not authenticated, so the request keeps its reservation and may still be answered.
+        """
+        sent = self._sent.get(read_own_nonce(datagram))
+        if sent is None:
+            return None
+        self.meter.record_bytes(len(datagram) + 2 * self._overhead.per_datagram + _ICMP_HEADER_SIZE, now)
+        if sent.timeout_time == math.inf:
+            return None
+        sent.timeout_time = math.inf
+        self._record_failure(sent, now)
+        return sent
 
     def expire_requests(self, now: float) -> None:
         for nonce, sent in list(self._sent.items()):

@@ -1,6 +1,7 @@
 """One controller's side of the protocol. The caller supplies sockets, gradients and a monotonic clock.
 
 for each datagram that arrives:  agent.receive(datagram, now)
+for each ICMP error, optionally: agent.handle_undelivered(request, now)
 then, and at `next_poll_time`:   send every transmission of agent.poll(now)
 if agent.take_gradient_request() gives a request: compute the gradient, agent.submit(...), and poll again
 """
@@ -123,8 +124,7 @@ class Agent:
             if sent.is_hedge:
                 return
             self.refusal_reason = reply.reason
-            is_fetch = sent.request.fetch is not None
-            (self._fetcher if is_fetch else self._submitter).handle_refusal(sent, now)
+            self._retry_request(sent, now)
             return
         self.refusal_reason = None
         self._planner.set_schedule(reply.schedule, sent.sent_time, now)
@@ -138,6 +138,15 @@ class Agent:
             # Only a revoked device gets this reply, which it gets instead of a refusal after a rollback.
             self.refusal_reason = RefusalReason.REVOKED
             self._channel.link.suspend_until(now + HOUR_SECONDS)
+
+    def handle_undelivered(self, datagram: bytes, now: float) -> None:
+        """Take a request that the network could not deliver, and retry it without waiting for its timeout."""
+        if sent := self._channel.expire_undelivered(datagram, now):
+            self._retry_request(sent, now)
+
+    def _retry_request(self, sent: SentRequest, now: float) -> None:
+        is_fetch = sent.request.fetch is not None
+        (self._fetcher if is_fetch else self._submitter).handle_refusal(sent, now)
 
     def _handle_outcomes(self, sent: SentRequest, reply: Reply, now: float) -> None:
         unresolved_count = self.unresolved_count

@@ -18,6 +18,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.sources import GradientSource
 from fleetgrad.agent.store import FileStore
 from fleetgrad.agent.transports import HttpTransport, Transport, UdpTransport
+from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.basis import BlockBasis
@@ -120,9 +121,12 @@ class AgentRuntime:
     def _run_iteration(self) -> None:
         agent = self._agent
         timeout_seconds = min(max(agent.next_poll_time - time.monotonic(), 0), _STOP_CHECK_INTERVAL_SECONDS)
-        if (datagram := self._transport.receive_reply(timeout_seconds)) is not None:
+        reply = self._transport.receive_reply(timeout_seconds)
+        if isinstance(reply, Undelivered):
+            agent.handle_undelivered(reply.datagram, time.monotonic())
+        elif reply is not None:
             previous_reason = agent.refusal_reason
-            agent.receive(datagram, time.monotonic())
+            agent.receive(reply, time.monotonic())
             if (reason := agent.refusal_reason) != previous_reason and reason in _ADVICE:
                 logger.error(
                     "agent name=%r is refused as %s: %s", agent.identity.name, reason.name, _ADVICE[reason]

@@ -1,4 +1,4 @@
-"""Carrying sealed messages over UDP or HTTP. The agent treats every failure as a lost datagram."""
+"""Carrying sealed messages over UDP or HTTP. A failure that is not `Undelivered` is a lost datagram."""
 
 import contextlib
 import http.client
@@ -8,6 +8,7 @@ import select
 import socket
 import threading
 import time
+from collections import deque
 from collections.abc import Sequence
 from typing import Any, NamedTuple, Protocol
 
@@ -21,6 +22,7 @@ from fleetgrad.agent.channel import (
 )
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
+from fleetgrad.agent.undelivered import Undelivered, open_udp_socket, read_undelivered
 from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
 
@@ -38,8 +40,8 @@ class Transport(Protocol):
     def send_request(self, transmission: Transmission) -> None:
         """Start the exchange, without waiting for its replies."""
 
-    def receive_reply(self, timeout_seconds: float) -> bytes | None:
-        """Return one datagram from any replica, or None if none is there by the timeout or earlier."""
+    def receive_reply(self, timeout_seconds: float) -> bytes | Undelivered | None:
+        """Return one datagram or failure from any replica, or None by the timeout or earlier."""
 
     def take_retransmitted_bytes(self) -> int:
         """Return an estimate of the traffic since the last call that `overhead` does not cover."""
@@ -64,26 +66,32 @@ class UdpTransport:
         self.overhead = UDP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else UDP_IPV4_OVERHEAD
         self._replicas = replicas
         self._endpoints: dict[int, _Endpoint] = {}
-        self._sockets: dict[socket.AddressFamily, socket.socket] = {}
+        self._sockets: dict[tuple[int, socket.AddressFamily], socket.socket] = {}
+        self._undelivered: deque[Undelivered] = deque()
 
     def send_request(self, transmission: Transmission) -> None:
+        replica_index, datagram = transmission
         try:
-            family, address, _ = self._resolve_endpoint(transmission.replica_index)
-            if family not in self._sockets:
-                self._sockets[family] = socket.socket(family, socket.SOCK_DGRAM)
-                self._sockets[family].setblocking(False)
-            self._sockets[family].sendto(transmission.datagram, address)
+            family, address, _ = self._resolve_endpoint(replica_index)
+            if (replica_index, family) not in self._sockets:
+                self._sockets[replica_index, family] = open_udp_socket(family)
+            self._sockets[replica_index, family].sendto(datagram, address)
+        except ConnectionRefusedError:  # the error of the previous request is still queued
+            self._undelivered.append(Undelivered(datagram))
         except OSError as error:
-            logger.info("cannot send to %s: %s", self._replicas[transmission.replica_index], error)
+            logger.info("cannot send to %s: %s", self._replicas[replica_index], error)
 
-    def receive_reply(self, timeout_seconds: float) -> bytes | None:
+    def receive_reply(self, timeout_seconds: float) -> bytes | Undelivered | None:
+        if self._undelivered:
+            return self._undelivered.popleft()
         for udp_socket in select.select(list(self._sockets.values()), [], [], timeout_seconds)[0]:
+            self._undelivered += read_undelivered(udp_socket)
             with contextlib.suppress(OSError):
                 datagram, address = udp_socket.recvfrom(MAX_DATAGRAM_SIZE)
                 # Datagrams from other hosts must not use up the agent's budget.
                 if any(address[:2] == endpoint.address[:2] for endpoint in self._endpoints.values()):
                     return datagram
-        return None
+        return self._undelivered.popleft() if self._undelivered else None
 
     def take_retransmitted_bytes(self) -> int:
         return 0
@@ -109,13 +117,13 @@ class HttpTransport:
     def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
         self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
         self._replicas = replicas
-        self._replies: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+        self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
 
     def send_request(self, transmission: Transmission) -> None:
         threading.Thread(target=self._run_exchange, args=transmission, daemon=True).start()
 
-    def receive_reply(self, timeout_seconds: float) -> bytes | None:
+    def receive_reply(self, timeout_seconds: float) -> bytes | Undelivered | None:
         try:
             return self._replies.get(timeout=timeout_seconds)
         except queue.Empty:
@@ -131,6 +139,8 @@ class HttpTransport:
         replica, start_time, replies = self._replicas[replica_index], time.monotonic(), []
         try:
             replies = split_datagrams(_post_request(replica, datagram))
+        except ConnectionRefusedError:
+            self._replies.put(Undelivered(datagram))
         except (OSError, http.client.HTTPException, DecodeError) as error:
             logger.info("no reply from %s: %r", replica, error)
         # TCP hides its retransmissions. Its timer doubles, so count one each time that the duration doubles.

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import signal
 import tempfile
 import time
 from itertools import pairwise
@@ -35,12 +36,13 @@ _AGENTS_PER_WORKER = 8000
 class _Observer:
     """Notes when the fleet started. Of a local cluster it also samples its load and kills the leader."""
 
-    def __init__(self, cluster: LocalCluster | None, kill_seconds: float) -> None:
+    def __init__(self, cluster: LocalCluster | None, kill_seconds: float, is_failure_silent: bool) -> None:
         self.start_unix_time = 0.0
         self.max_replica_bytes = 0
         self._cpu_samples: list[tuple[float, float]] = []
         self.killed_replica: str | None = None
         self._cluster, self._kill_seconds = cluster, kill_seconds
+        self._is_failure_silent = is_failure_silent
 
     @property
     def steady_core_count(self) -> float | None:
@@ -63,7 +65,14 @@ class _Observer:
             self._cpu_samples.append((progress.fleet_seconds, sum(sum_cpu_seconds(self._cluster).values())))
         if self.killed_replica is None and progress.fleet_seconds >= self._kill_seconds:
             self.killed_replica = self._cluster.find_learner_leader()
-            self._cluster.kill_replicas(*filter(None, [self.killed_replica]))
+            if self.killed_replica is not None and self._is_failure_silent:
+                self._cluster.signal_replica(self.killed_replica, signal.SIGSTOP)
+            else:
+                self.kill_leader()
+
+    def kill_leader(self) -> None:
+        if self._cluster is not None and self.killed_replica in self._cluster.running_names:
+            self._cluster.kill_replicas(self.killed_replica)
 
 
 def _create_scale_scenario(enrolled_count: int, online_count: int, steady_seconds: float) -> Scenario:
@@ -134,12 +143,14 @@ def run_scale_benchmark(
     replicas: int = 5,
     gateway_workers: int = 2,
     directory: Path | None = None,
+    silent_failure: bool = False,
 ) -> dict[str, Any]:
     """Run real agents with precomputed gradients in real time, on links without delay.
 
     The cluster is local, unless `directory` names a running one that was created with
     `--set fleet.online_count=ONLINE` and a large enough `fleet.enrolled_count`. Killing its leader and
-    measuring its memory are then up to you.
+    measuring its memory are then up to you. With `silent_failure` the leader is frozen instead, so that
+    no ICMP error tells its agents, as after a power loss.
     """
     if steady_seconds < _MIN_STEADY_SECONDS:
         raise InputError(f"steady_seconds={steady_seconds} is below the minimum of {_MIN_STEADY_SECONDS}")
@@ -154,7 +165,9 @@ def run_scale_benchmark(
                 directory, scenario.job, replica_count=replicas, gateway_worker_count=gateway_workers
             )
             stack.enter_context(cluster)
-        client, observer = AdminClient(directory), _Observer(cluster, _SETTLING_SECONDS + steady_seconds / 2)
+        client = AdminClient(directory)
+        observer = _Observer(cluster, _SETTLING_SECONDS + steady_seconds / 2, silent_failure)
+        stack.callback(observer.kill_leader)
         first_index = client.get_head_index() + 1
         run_live_fleet(
             scenario,
@@ -164,6 +177,7 @@ def run_scale_benchmark(
             trainer_type=PrecomputedTrainer,
             report_progress=observer.observe,
         )
+        observer.kill_leader()
         archive_paths = [config.archive_path for config in cluster.configs.values()] if cluster else []
         if violation_count := check_history([history_directory], archive_paths).violation_count:
             raise FleetgradError(f"the clients' history has violation_count={violation_count}")

@@ -15,6 +15,7 @@ import numpy as np
 import uvloop
 
 from fleetgrad.agent.channel import Transmission
+from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext
@@ -87,8 +88,8 @@ class LiveWorker:
             gradient_task.cancel()
 
     def _transmit(self, member: Member, transmission: Transmission, now: float) -> None:
-        def receive(datagram: bytes) -> None:
-            self._shard.send_to_member(member, datagram, self._get_fleet_time())
+        def receive(reply: bytes | Undelivered) -> None:
+            self._shard.send_to_member(member, reply, self._get_fleet_time())
             self._has_new_events.set()
 
         self._transport.send(member.agent.identity.name, transmission, receive)

@@ -18,6 +18,7 @@ from fleetgrad.agent.controller import Agent, GradientRequest
 from fleetgrad.agent.identity import Identity, ReplicaAddress
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import Outcome, Refusal, Reply, Request, Submission
@@ -186,10 +187,10 @@ class Shard(AgentListener):
                 time, self._submit, member, (request, self.trainer.encode_gradients(job, self.rng))
             )
 
-    def send_to_member(self, member: Member, datagram: bytes, now: float) -> None:
+    def send_to_member(self, member: Member, reply: bytes | Undelivered, now: float) -> None:
         """Put a reply on the member's link."""
         for delay in member.sample_delays(now):
-            self._schedule(now + delay, self._deliver, member, datagram)
+            self._schedule(now + delay, self._deliver, member, reply)
 
     def get_statistics(self, now: float) -> FleetStatistics:
         statistics = FleetStatistics.combine([self._statistics])
@@ -294,8 +295,12 @@ class Shard(AgentListener):
         member.agent.submit(*argument)
         self._schedule_poll(member, now)
 
-    def _deliver(self, member: Member, datagram: bytes, now: float) -> None:
-        if member.host:
-            self._count_packet(member, len(datagram) + self._provisioning.overhead.per_datagram, now)
-            member.agent.receive(datagram, now)
-            self._schedule_poll(member, now)
+    def _deliver(self, member: Member, reply: bytes | Undelivered, now: float) -> None:
+        if not member.host:
+            return
+        if isinstance(reply, Undelivered):
+            member.agent.handle_undelivered(reply.datagram, now)
+        else:
+            self._count_packet(member, len(reply) + self._provisioning.overhead.per_datagram, now)
+            member.agent.receive(reply, now)
+        self._schedule_poll(member, now)

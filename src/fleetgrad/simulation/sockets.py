@@ -7,6 +7,7 @@ import time
 import zlib
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
 from typing import Literal, Protocol
 
 import aiohttp
@@ -14,25 +15,38 @@ import aiohttp
 from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
+from fleetgrad.agent.undelivered import Undelivered, open_udp_socket, read_undelivered
 from fleetgrad.config.replica import format_url
 from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
 from fleetgrad.protocol.envelope import read_own_nonce, read_request_nonce
 
 _SOCKETS_PER_REPLICA = 8  # several source ports, so that the kernel spreads the agents over gateway workers
-_RECEIVE_BUFFER_BYTES = 2**22
+_SOCKET_BUFFER_BYTES = 2**22
 _HTTP_TIMEOUT = aiohttp.ClientTimeout(total=30)
 
-Receive = Callable[[bytes], None]
+Receive = Callable[[bytes | Undelivered], None]
 
 
 class SharedTransport(Protocol):
     def send(self, agent_name: str, transmission: Transmission, receive: Receive) -> None:
-        """Send a request, and call `receive` with each reply to it. A failure is the same as a loss."""
+        """Send a request, and call `receive` with each reply to it, or with its failure if that is known."""
 
 
-class _UdpTransport(asyncio.DatagramProtocol):
+class _SocketReader(asyncio.DatagramProtocol):
+    def __init__(self, udp_socket: socket.socket, receive: Receive) -> None:
+        self._socket, self._receive = udp_socket, receive
+
+    def datagram_received(self, data: bytes, address: object) -> None:
+        self._receive(data)
+
+    def error_received(self, error: Exception) -> None:
+        for undelivered in read_undelivered(self._socket):
+            self._receive(undelivered)
+
+
+class _UdpTransport:
     def __init__(self, time_scale: float) -> None:
-        self.sockets: list[list[asyncio.DatagramTransport]] = []
+        self.sockets: list[list[socket.socket]] = []
         self._lifetime_seconds = MAX_ROUND_TRIP_SECONDS / time_scale
         self._receivers: OrderedDict[bytes, tuple[float, Receive]] = OrderedDict()
 
@@ -42,11 +56,21 @@ class _UdpTransport(asyncio.DatagramProtocol):
             self._receivers.popitem(last=False)
         self._receivers[read_own_nonce(transmission.datagram)] = (now + self._lifetime_seconds, receive)
         socket_index = zlib.crc32(agent_name.encode()) % _SOCKETS_PER_REPLICA
-        self.sockets[transmission.replica_index][socket_index].sendto(transmission.datagram)
+        udp_socket = self.sockets[transmission.replica_index][socket_index]
+        try:
+            udp_socket.send(transmission.datagram)
+        except OSError:
+            # The send took the error of an earlier request, which the event loop will now not report.
+            if earlier_requests := read_undelivered(udp_socket):
+                for undelivered in (*earlier_requests, Undelivered(transmission.datagram)):
+                    asyncio.get_running_loop().call_soon(self.dispatch_reply, undelivered)
 
-    def datagram_received(self, data: bytes, address: object) -> None:
-        if receiver := self._receivers.get(read_request_nonce(data)):
-            receiver[1](data)
+    def dispatch_reply(self, reply: bytes | Undelivered) -> None:
+        nonce = (
+            read_own_nonce(reply.datagram) if isinstance(reply, Undelivered) else read_request_nonce(reply)
+        )
+        if receiver := self._receivers.get(nonce):
+            receiver[1](reply)
 
 
 class _HttpTransport:
@@ -63,13 +87,17 @@ class _HttpTransport:
         task.add_done_callback(self.tasks.discard)
 
     async def _exchange(self, transmission: Transmission, receive: Receive) -> None:
-        with contextlib.suppress(aiohttp.ClientError, TimeoutError, DecodeError):
+        try:
             async with self._session.post(
                 self._urls[transmission.replica_index], data=transmission.datagram
             ) as response:
                 response.raise_for_status()
                 for datagram in split_datagrams(await response.read()):
                     receive(datagram)
+        except aiohttp.ClientConnectorError:
+            receive(Undelivered(transmission.datagram))
+        except (aiohttp.ClientError, TimeoutError, DecodeError):
+            return
 
 
 @contextlib.asynccontextmanager
@@ -86,17 +114,19 @@ async def open_shared_transport(
                 for task in list(http_transport.tasks):
                     task.cancel()
         return
-    udp_transport = _UdpTransport(time_scale)
+    udp_transport, loop = _UdpTransport(time_scale), asyncio.get_running_loop()
     with contextlib.ExitStack() as stack:
         for replica in replicas:
-            udp_transport.sockets.append([])
-            for _ in range(_SOCKETS_PER_REPLICA):
-                endpoint, _ = await asyncio.get_running_loop().create_datagram_endpoint(
-                    lambda: udp_transport, remote_addr=(replica.host, replica.udp_port)
+            (family, *_, address), *_ = await loop.getaddrinfo(
+                replica.host, replica.udp_port, type=socket.SOCK_DGRAM
+            )
+            udp_transport.sockets.append([open_udp_socket(family) for _ in range(_SOCKETS_PER_REPLICA)])
+            for udp_socket in udp_transport.sockets[-1]:
+                udp_socket.connect(address)
+                for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
+                    udp_socket.setsockopt(socket.SOL_SOCKET, option, _SOCKET_BUFFER_BYTES)
+                endpoint, _ = await loop.create_datagram_endpoint(
+                    partial(_SocketReader, udp_socket, udp_transport.dispatch_reply), sock=udp_socket
                 )
                 stack.callback(endpoint.close)
-                endpoint.get_extra_info("socket").setsockopt(
-                    socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES
-                )
-                udp_transport.sockets[-1].append(endpoint)
         yield udp_transport

@@ -13,6 +13,7 @@ import numpy as np
 import uvloop
 
 from fleetgrad.agent.channel import Transmission
+from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.policy.quantizer import encode_gradient
@@ -125,7 +126,9 @@ class LoadGenerator:
             )
         self._timeouts.append((time.monotonic() + self._timeout_seconds, client, client.counter))
 
-    def _receive(self, client: _Client, datagram: bytes) -> None:
+    def _receive(self, client: _Client, datagram: bytes | Undelivered) -> None:
+        if isinstance(datagram, Undelivered):
+            return
         reply = decode_reply(client.keys.open_reply(datagram))
         if isinstance(reply, Refusal) or client.submission is None:
             return
