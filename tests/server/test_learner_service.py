@@ -1,5 +1,6 @@
 import asyncio
 import threading
+import time
 from types import SimpleNamespace
 
 import aiohttp
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Revocation
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
@@ -18,7 +20,7 @@ from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH
 from fleetgrad.server.learner import candidates, service
 from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.worker import StepError, StepWorker
-from tests.coordinator.harness import SERVER_PRIVATE_KEY, Client, Coordinator, ThresholdLearner
+from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Client, Coordinator, ThresholdLearner
 from tests.server.harness import MemoryLog, await_condition, find_free_port, run_in_background
 
 
@@ -37,8 +39,8 @@ class CountingLearner(ThresholdLearner):
 class Replica:
     """A learner service whose gateways hold one submission of each of five agents."""
 
-    def __init__(self, path):
-        self.coordinator = Coordinator(path=path, round_seconds=0.05)
+    def __init__(self, path, round_seconds=0.05):
+        self.coordinator = Coordinator(path=path, round_seconds=round_seconds)
         for client in self.coordinator.clients:
             client.submit(client.create_submission())
         self.log = MemoryLog(self.coordinator.archive)
@@ -140,6 +142,45 @@ def test_late_gateways_are_awaited_only_if_the_round_would_pause(replica, late_c
     replica.late_count = late_count
     first_round = replica.close_rounds()[0]
     assert (first_round.pause_reason, first_round.row_count) == ("", expected_row_count)
+
+
+@pytest.mark.parametrize(
+    ("values", "operator_reason", "learner_reason", "expected_prefix", "expected_shortage"),
+    [
+        ([1, 1], "", "", "", False),
+        ([1], "", "", "too_few_agents", True),
+        ([1, OUTLIER_VALUE], "", "unsafe", "too_few_passed", True),
+        ([1], "audit", "", "operator", False),
+        ([1, 1], "", "too_few_episodes", "too_few_episodes", False),
+    ],
+)
+def test_round_has_too_few_rows_only_if_its_row_count_pauses_it(
+    values, operator_reason, learner_reason, expected_prefix, expected_shortage
+):
+    coordinator = Coordinator(min_accepted_count=2)
+    coordinator.learner.pause_reason = learner_reason
+    coordinator.commit(OperatorPause(operator_reason))
+    for client, value in zip(coordinator.clients, values, strict=False):
+        client.submit(client.create_submission(value))
+    result = compute_round(coordinator.archive, coordinator.learner, coordinator.list_candidates())
+    assert result.body.pause_reason.partition(":")[0] == expected_prefix
+    assert result.has_too_few_rows == expected_shortage
+
+
+@pytest.mark.parametrize("append_seconds", [0, 0.1])
+def test_step_that_overruns_the_round_is_followed_by_the_next_close_at_once(tmp_path, append_seconds):
+    replica = Replica(tmp_path / "archive.sqlite", round_seconds=0.08)
+
+    def submit_and_delay_append():
+        for client in replica.coordinator.clients:
+            client.submit(client.create_submission())
+        time.sleep(append_seconds)
+
+    replica.learner.before_step = lambda: time.sleep(0.1)
+    replica.log.interruptions += [submit_and_delay_append] * 4
+    # The start of the service can delay the first close by a whole round, which counts as an outage.
+    rounds = replica.close_rounds(4)[1:4]
+    assert [(body.row_count, body.next_close_seconds) for body in rounds] == [(5, 0)] * 3
 
 
 def test_submissions_of_a_lost_gateway_are_applied_once_from_the_mirror(replica):

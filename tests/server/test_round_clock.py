@@ -40,7 +40,7 @@ def test_step_and_commit_latency_do_not_accumulate(state):
     clock = RoundClock(state, 0.0, UNIX_TIME)
     for round_index in range(1, 101):
         now = clock.close_time + 0.8
-        close_time = clock.choose_next_close_time(state, now)
+        close_time = clock.choose_next_close_time(state, clock.close_time, now)
         clock.set_close_time(round_index, close_time)
         state = replace(state, round_index=round_index, next_close_seconds=close_time - now)
         clock.observe_state(state, now + 0.1, UNIX_TIME)
@@ -48,7 +48,24 @@ def test_step_and_commit_latency_do_not_accumulate(state):
 
 
 def test_outage_is_followed_by_a_whole_round(state):
-    assert RoundClock(state, 0.0, UNIX_TIME).choose_next_close_time(state, 1000.0) == 1030
+    assert RoundClock(state, 0.0, UNIX_TIME).choose_next_close_time(state, 999.0, 1000.0) == 1030
+
+
+@pytest.mark.parametrize("step_seconds", [29, 30, 31, 45, 100])
+def test_round_period_is_the_longer_of_round_seconds_and_the_step(state, step_seconds):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    for round_index in range(1, 11):
+        start_time = clock.close_time
+        clock.set_close_time(
+            round_index, clock.choose_next_close_time(state, start_time, start_time + step_seconds)
+        )
+    assert clock.close_time == 30 + 10 * max(30, step_seconds)
+
+
+def test_rounds_after_an_overrun_do_not_catch_up(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    clock.set_close_time(1, clock.choose_next_close_time(state, 30.0, 200.0))
+    assert (clock.close_time, clock.choose_next_close_time(state, 200.0, 201.0)) == (200, 230)
 
 
 def test_shorter_configured_round_also_applies_after_a_restart(state):

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from scipy.special import bdtrc
@@ -33,6 +34,12 @@ class Selection:
     adversary_bound: int
     participation: float
     """The rows, as a fraction of the slots that the population is expected to have."""
+
+
+class RoundResult(NamedTuple):
+    body: Round
+    has_too_few_rows: bool
+    """True if the round pauses on its row count, before or after the filter, so more rows could help."""
 
 
 def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
@@ -99,21 +106,19 @@ def create_gradient_batch(spec: PolicySpec, selection: Selection) -> GradientBat
     )
 
 
-def _find_pause_reason_before_filter(state: State, selection: Selection) -> str:
-    if state.operator_pause_reason:
-        return f"operator: {state.operator_pause_reason}"
+def _find_shortage_before_filter(state: State, selection: Selection) -> str:
     required_count = max(2 * selection.adversary_bound + 1, state.config.min_accepted_count)
     if len(selection.rows) < required_count:
         return f"too_few_agents: {len(selection.rows)} submitted, {required_count} required"
     return ""
 
 
-def _find_pause_reason_after_filter(state: State, selection: Selection, result: StepResult) -> str:
+def _find_shortage_after_filter(state: State, selection: Selection, result: StepResult) -> str:
     accepted_count = int(result.accepted.sum())
     required_count = compute_required_count(state.config, selection.adversary_bound)
     if accepted_count < required_count:
         return f"too_few_passed: {accepted_count} passed the filter, {required_count} required"
-    return result.pause_reason
+    return ""
 
 
 def _create_step(committed: CommittedState, result: StepResult) -> Step:
@@ -136,19 +141,30 @@ def close_round(committed: CommittedState, learner: Learner, candidates: Iterabl
 
     The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
     """
+    return compute_round(committed, learner, candidates).body
+
+
+def compute_round(
+    committed: CommittedState, learner: Learner, candidates: Iterable[Candidate]
+) -> RoundResult:
+    """Like `close_round`, for a caller that can wait for more candidates."""
     state = committed.state
     selection = select_candidates(committed, candidates)
     decisions = [(candidate, OutcomeCode.STALE) for candidate in selection.stale]
     # Slots that were this sparsely used stay closed: open ones would add more to 2f + 1 than to the rows.
     consumes_slots = selection.participation <= 2 * state.config.max_adversary_fraction
-    step, diagnostics = None, {}
-    pause_reason = _find_pause_reason_before_filter(state, selection)
+    step, diagnostics, shortage = None, {}, ""
+    if state.operator_pause_reason:
+        pause_reason = f"operator: {state.operator_pause_reason}"
+    else:
+        pause_reason = shortage = _find_shortage_before_filter(state, selection)
     if not pause_reason:
         result = learner.compute_step(
             create_step_context(committed), create_gradient_batch(state.spec, selection)
         )
         diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
-        pause_reason = _find_pause_reason_after_filter(state, selection, result)
+        shortage = _find_shortage_after_filter(state, selection, result)
+        pause_reason = shortage or result.pause_reason
         step = None if pause_reason else _create_step(committed, result)
         # Once every agent has had a slot, waiting adds nothing: only new gradients can end the pause.
         consumes_slots = not pause_reason or state.slot_span.slot_probability == 1
@@ -162,7 +178,7 @@ def close_round(committed: CommittedState, learner: Learner, candidates: Iterabl
         next_window_rounds = choose_window_rounds(
             state.config, active_count, state.window.round_count, is_startup=state.window.index == 0
         )
-    return Round(
+    body = Round(
         round_index=state.round_index,
         step=step,
         manifest=encode_manifest(
@@ -177,3 +193,4 @@ def close_round(committed: CommittedState, learner: Learner, candidates: Iterabl
         next_close_seconds=state.config.round_seconds,
         diagnostics=diagnostics,
     )
+    return RoundResult(body, has_too_few_rows=bool(shortage))

@@ -21,11 +21,16 @@ class RoundClock:
         """Adopt the exact time that this process chose, so that commit latency does not accumulate."""
         self._round_index, self.close_time = round_index, close_time
 
-    def choose_next_close_time(self, state: State, now: float) -> float:
-        """Keep the absolute schedule. After a whole missed round, start a new one instead of catching up."""
+    def choose_next_close_time(self, state: State, start_time: float, now: float) -> float:
+        """Keep the absolute schedule, but never catch up. The learner began this close at `start_time`.
+
+        If it began a whole round late, there was an outage, and agents get a whole round to return. If only
+        its computation overran, the next round's submissions are pending, and waiting would halve the
+        throughput (journal/ingest-limits.md).
+        """
         round_seconds = get_round_wall_seconds(state)
         scheduled_time = self.close_time + round_seconds
-        return scheduled_time if scheduled_time > now else now + round_seconds
+        return now + round_seconds if start_time >= scheduled_time else max(scheduled_time, now)
 
 
 def get_round_wall_seconds(state: State) -> float:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment, Round
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.rounds import RoundResult
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -77,17 +78,17 @@ class LearnerService:
         candidates = await self._collector.collect_candidates(pulled_state)
         candidates += self._mirror.list_candidates(pulled_state)
         pull_end_time = time.monotonic()
-        state, body = await self._compute_round(candidates)
-        if body.pause_reason.startswith("too_few_"):
+        state, (body, has_too_few_rows) = await self._compute_round(candidates)
+        if has_too_few_rows:
             wait_seconds = LATE_WAIT_SHARE * get_round_wall_seconds(state)
             if late_candidates := await self._collector.collect_late_candidates(wait_seconds):
                 pull_end_time = time.monotonic()
-                state, body = await self._compute_round(candidates + late_candidates)
+                state, (body, _) = await self._compute_round(candidates + late_candidates)
         step_end_time = time.monotonic()
         self._follower.refresh_state()
         if (state.slot_span, state.active_block) != (pulled_state.slot_span, pulled_state.active_block):
             return  # the candidates are those of another round or block
-        if not await self._commit_round(election, state, body):
+        if not await self._commit_round(election, state, body, start_time):
             return
         fields = {
             "round_index": body.round_index,
@@ -100,7 +101,7 @@ class LearnerService:
         }
         logger.info("committed a round", extra={"fields": fields})
 
-    async def _compute_round(self, candidates: list[Candidate]) -> tuple[State, Round]:
+    async def _compute_round(self, candidates: list[Candidate]) -> tuple[State, RoundResult]:
         timeout_seconds = max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -108,7 +109,7 @@ class LearnerService:
         except TimeoutError as error:
             raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
 
-    async def _commit_round(self, election: Election, parent: State, body: Round) -> bool:
+    async def _commit_round(self, election: Election, parent: State, body: Round, start_time: float) -> bool:
         """Append `body` after `parent`, or after later entries that cannot have changed it."""
         follower, clock = self._follower, self._follower.clock
         while election.is_leader:
@@ -116,16 +117,17 @@ class LearnerService:
             if not all(isinstance(entry.body, Enrolment) for entry in later_entries):
                 return False
             parent, now = follower.state, time.monotonic()
-            next_close_time = clock.choose_next_close_time(parent, now)
+            next_close_time = clock.choose_next_close_time(parent, start_time, now)
             body = replace(body, next_close_seconds=(next_close_time - now) * parent.config.time_scale)
             index = parent.head_index + 1
             is_committed = await self._append_entry(election, index, create_entry(parent, body, time.time()))
-            if is_committed and follower.state.round_index <= body.round_index + 1:
-                clock.set_close_time(body.round_index + 1, next_close_time)
             # Whichever entry has the index, nothing can be built until the archive holds it.
             while election.is_leader and not await follower.wait_for_index(index, ARCHIVE_TIMEOUT_SECONDS):
                 logger.warning("the archive has not reached index=%d", index)
             if is_committed:
+                if follower.state.round_index <= body.round_index + 1:
+                    # Not in the past, or the next close would take a slow commit for an outage.
+                    clock.set_close_time(body.round_index + 1, max(next_close_time, time.monotonic()))
                 return True
         return False
 

@@ -9,10 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.genesis import read_job
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import close_round, create_step_context
+from fleetgrad.coordinator.rounds import RoundResult, compute_round, create_step_context
 from fleetgrad.coordinator.state import State
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import FleetgradError
@@ -97,10 +96,10 @@ class StepWorker:
         self._archive.refresh()
         self._learner.prepare_step(create_step_context(self._archive))
 
-    async def close_round(self, candidates: list[Candidate]) -> tuple[State, Round]:
+    async def close_round(self, candidates: list[Candidate]) -> tuple[State, RoundResult]:
         """Return the archive's latest state, and the round that is valid directly after it."""
         return await asyncio.wrap_future(self._executor.submit(self._close_round, candidates))
 
-    def _close_round(self, candidates: list[Candidate]) -> tuple[State, Round]:
+    def _close_round(self, candidates: list[Candidate]) -> tuple[State, RoundResult]:
         self._archive.refresh()
-        return self._archive.state, close_round(self._archive, self._learner, candidates)
+        return self._archive.state, compute_round(self._archive, self._learner, candidates)
