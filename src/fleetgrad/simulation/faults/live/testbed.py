@@ -128,7 +128,7 @@ class Testbed:
         scenario_path.write_bytes(_encode_scenario(scenario))
         command = [sys.executable, "-m", "fleetgrad", "fleet", str(scenario_path), "--json"]
         command += ["--directory", str(self.cluster.layout.directory), "--workers", str(worker_count)]
-        command += ["--history", str(self.history_directory)]
+        command += ["--history", str(self.history_directory), "--allow-real-devices"]
         with log_path.open("wb") as log_file:
             fleet = subprocess.Popen(
                 command, stdout=log_file, stderr=log_file, preexec_fn=create_parent_death_hook()
