@@ -1,19 +1,22 @@
 """A local cluster on a set number of cores under generated load, with every acknowledgement verified."""
 
+import math
 import os
 import tempfile
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain, pairwise
 from pathlib import Path
 
 import psutil
 
 from fleetgrad.bench.load_study.generator import Acknowledgement, LoadGenerator
+from fleetgrad.bench.load_study.utilization import Utilization, sample_runnable_shares
 from fleetgrad.config.scenario import Scenario, create_scenario
 from fleetgrad.coordinator.entries import Entry, Round, decode_entry
 from fleetgrad.coordinator.manifest import decode_manifest
+from fleetgrad.coordinator.rounds import MAX_ROWS_PER_ROUND
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
@@ -22,7 +25,9 @@ from fleetgrad.simulation.live import create_provisioning
 from fleetgrad.simulation.workers import WorkerPool
 
 _RATE_PER_GENERATOR = 4000
-_WARM_UP_ROUNDS = 5
+_MIN_WARM_UP_ROUNDS = 5
+_MIN_WARM_UP_SECONDS = 10.0
+"""Every agent's first request costs a key exchange, however short the rounds are."""
 
 
 @dataclass(frozen=True)
@@ -30,6 +35,7 @@ class DecidedRound:
     """A round that closed after the warm-up and was acknowledged before the load ended."""
 
     close_unix_time: float
+    entry_unix_time: float
     body: Round
     acknowledgements: list[Acknowledgement]
 
@@ -41,6 +47,7 @@ class Measurement:
     """From the close of the round before the first to the close of the last."""
     cpu_seconds_by_process: dict[str, float]
     """Over the whole load, summed over replicas."""
+    utilization: Utilization
 
 
 def create_load_scenario(submissions_per_round: int, window_rounds: int, round_seconds: float) -> Scenario:
@@ -83,7 +90,7 @@ def _match_rounds(entries: list[Entry], acknowledgements: list[Acknowledgement])
     rounds = []
     for previous_entry, entry in pairwise(entries):
         assert isinstance(entry.body, Round)
-        rounds.append(DecidedRound(_get_next_close_time(previous_entry), entry.body, []))
+        rounds.append(DecidedRound(_get_next_close_time(previous_entry), entry.unix_time, entry.body, []))
         for record in decode_manifest(entry.body.manifest):
             if item := unmatched.pop((record.agent_index, record.sequence), None):
                 version = entry.step.version if entry.step and record.code == OutcomeCode.APPLIED else 0
@@ -95,6 +102,24 @@ def _match_rounds(entries: list[Entry], acknowledgements: list[Acknowledgement])
     return rounds
 
 
+def _sample_processes(
+    cluster: LocalCluster, generators: list[psutil.Process], start_unix_time: float, end_unix_time: float
+) -> tuple[float, float, float]:
+    """Return the cluster's busy core count, and the runnable shares of the busiest gateway and generator."""
+    gateways = [
+        process
+        for name in cluster.names
+        for process_name, process in cluster.list_processes(name).items()
+        if process_name.startswith("gateway")
+    ]
+    time.sleep(max(start_unix_time - time.time(), 0))
+    start_time, cpu_seconds_before = time.monotonic(), sum(sum_cpu_seconds(cluster).values())
+    shares = sample_runnable_shares(gateways + generators, end_unix_time)
+    seconds, cpu_seconds = time.monotonic() - start_time, sum(sum_cpu_seconds(cluster).values())
+    busy_core_count = (cpu_seconds - cpu_seconds_before) / seconds
+    return busy_core_count, max(shares[: len(gateways)]), max(shares[len(gateways) :])
+
+
 def measure_load(
     scenario: Scenario,
     rate: float,
@@ -104,8 +129,12 @@ def measure_load(
     gateway_worker_count: int,
     core_count: int,
     shares_cores: bool,
+    loaded_replica_count: int | None = None,
 ) -> Measurement:
-    """Give the cluster `core_count` cores, shared or divided among the replicas, and the load the rest."""
+    """Give the cluster `core_count` cores, shared or divided among the replicas, and the load the rest.
+
+    Only the first `loaded_replica_count` replicas get requests. The default is all.
+    """
     cores, round_seconds = sorted(os.sched_getaffinity(0)), scenario.coordinator.round_seconds
     if len(cores) < core_count:
         raise FleetgradError(f"the cluster needs core_count={core_count}, but {len(cores)} cores are usable")
@@ -116,6 +145,7 @@ def measure_load(
         for index in range(replica_count)
     }
     member_indexes, generator_count = range(scenario.fleet.enrolled_count), -int(-rate // _RATE_PER_GENERATOR)
+    warm_up_rounds = max(_MIN_WARM_UP_ROUNDS, math.ceil(_MIN_WARM_UP_SECONDS / round_seconds))
     with (
         tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory,
         LocalCluster(
@@ -128,33 +158,43 @@ def measure_load(
     ):
         client = AdminClient(cluster.layout.directory)
         provisioning = create_provisioning(scenario, client)
+        provisioning = replace(provisioning, replicas=provisioning.replicas[:loaded_replica_count])
         argument_lists = [
             (scenario, provisioning, member_indexes[i::generator_count]) for i in range(generator_count)
         ]
         with WorkerPool(LoadGenerator, argument_lists) as pool:
             client.enrol_devices(provisioning.create_devices(member_indexes, ["load"] * len(member_indexes)))
-            for pid in pool.wait_until_started():
-                psutil.Process(pid).cpu_affinity(cores[core_count:] or cores)
+            generators = [psutil.Process(pid) for pid in pool.wait_until_started()]
+            for generator in generators:
+                generator.cpu_affinity(cores[core_count:] or cores)
             while not (entries := _read_round_entries(client)):
                 time.sleep(round_seconds)
             # Bursts fill the second half of each round, when the previous one has been acknowledged.
             start_delay = (
                 _get_next_close_time(entries[-1]) + 0.4 * round_seconds - time.time()
             ) % round_seconds
-            start_unix_time, seconds = (
-                time.time() + start_delay,
-                (round_count + _WARM_UP_ROUNDS + 2) * round_seconds,
-            )
+            seconds = (round_count + warm_up_rounds + 2) * round_seconds
+            first_time = time.time() + start_delay + (warm_up_rounds - 1) * round_seconds
+            last_time = first_time + (round_count + 1) * round_seconds
             cpu_seconds_before = sum_cpu_seconds(cluster)
             pool.start_call("run", time.monotonic() + start_delay, seconds, rate / generator_count)
+            busy_core_count, gateway_share, generator_share = _sample_processes(
+                cluster, generators, first_time + round_seconds, last_time
+            )
             acknowledgements = list(chain(*pool.wait_for_results()))
             cpu_seconds = {
                 kind: total - cpu_seconds_before[kind] for kind, total in sum_cpu_seconds(cluster).items()
             }
         rounds = _match_rounds(_read_round_entries(client), acknowledgements)
-    first_time = start_unix_time + (_WARM_UP_ROUNDS - 1) * round_seconds
-    last_time = start_unix_time + seconds - 2 * round_seconds
     rounds = [item for item in rounds if first_time <= item.close_unix_time <= last_time]
     if len(rounds) < 2 or not any(item.body.step for item in rounds):
         raise FleetgradError(f"no version was committed: {[item.body.pause_reason for item in rounds][-3:]}")
-    return Measurement(rounds[1:], rounds[-1].close_unix_time - rounds[0].close_unix_time, cpu_seconds)
+    rounds, seconds = rounds[1:], rounds[-1].close_unix_time - rounds[0].close_unix_time
+    utilization = Utilization(
+        cores=busy_core_count / core_count,
+        learner=sum(item.entry_unix_time - item.close_unix_time for item in rounds) / seconds,
+        gateways=gateway_share,
+        round_size=sum(item.body.row_count for item in rounds) / (len(rounds) * MAX_ROWS_PER_ROUND),
+        load_generators=generator_share,
+    )
+    return Measurement(rounds, seconds, cpu_seconds, utilization)
