@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import select
 import socket
 from dataclasses import replace
 
@@ -63,6 +64,22 @@ def test_queued_error_does_not_fail_a_request_to_another_replica(closed_replica)
         transport.send_request(Transmission(0, REQUESTS[0]))
         transport.send_request(Transmission(1, REQUESTS[1]))
         assert server.recv(1000) == REQUESTS[1]
+        transport.close()
+
+
+def test_queued_error_does_not_fail_a_request_to_the_restarted_replica():
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
+        server.settimeout(5)
+        server.connect(server.getsockname())
+        transport = UdpTransport([ReplicaAddress(*server.getsockname(), http_port=1)])
+        transport.send_request(Transmission(0, REQUESTS[0]))
+        (udp_socket,) = transport._sockets.values()
+        assert select.select([udp_socket], [], [], 30)[0]
+        server.connect(("127.0.0.1", udp_socket.getsockname()[1]))
+        transport.send_request(Transmission(0, REQUESTS[1]))
+        assert server.recv(1000) == REQUESTS[1]
+        assert [transport.receive_reply(0) for _ in range(2)] == [Undelivered(REQUESTS[0]), None]
         transport.close()
 
 

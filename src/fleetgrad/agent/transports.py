@@ -75,9 +75,9 @@ class UdpTransport:
             family, address, _ = self._resolve_endpoint(replica_index)
             if (replica_index, family) not in self._sockets:
                 self._sockets[replica_index, family] = open_udp_socket(family)
-            self._sockets[replica_index, family].sendto(datagram, address)
-        except ConnectionRefusedError:  # the error of the previous request is still queued
-            self._undelivered.append(Undelivered(datagram))
+            udp_socket = self._sockets[replica_index, family]
+            self._undelivered += read_undelivered(udp_socket)  # a queued error would fail this send
+            udp_socket.sendto(datagram, address)
         except OSError as error:
             logger.info("cannot send to %s: %s", self._replicas[replica_index], error)
 
