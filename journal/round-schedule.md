@@ -17,7 +17,7 @@ Only the chosen options were built. The others were rejected by the reasoning gi
 
 After a restart or a skipped entry the timestamp is used, clamped to one round. A late round shortens the next
 one, because agents submitted on the old schedule. Once a whole round is missed, a new schedule starts: catch-up
-rounds would be empty and would use up slots.
+rounds would be empty and would use up slots. A step that overruns its round is [an exception](ingest-limits.md).
 
 ## Waiting for gateways
 

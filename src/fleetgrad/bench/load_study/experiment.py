@@ -189,10 +189,11 @@ def measure_load(
     rounds = [item for item in rounds if first_time <= item.close_unix_time <= last_time]
     if len(rounds) < 2 or not any(item.body.step for item in rounds):
         raise FleetgradError(f"no version was committed: {[item.body.pause_reason for item in rounds][-3:]}")
+    learner_seconds = sum(item.entry_unix_time - item.close_unix_time for item in rounds[:-1])
     rounds, seconds = rounds[1:], rounds[-1].close_unix_time - rounds[0].close_unix_time
     utilization = Utilization(
         cores=busy_core_count / core_count,
-        learner=sum(item.entry_unix_time - item.close_unix_time for item in rounds) / seconds,
+        learner=learner_seconds / seconds,
         gateways=gateway_share,
         round_size=sum(item.body.row_count for item in rounds) / (len(rounds) * MAX_ROWS_PER_ROUND),
         load_generators=generator_share,
