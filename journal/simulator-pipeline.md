@@ -76,3 +76,8 @@ return of -2.90 instead of -2.82, against the thermostat's -4.12.
 
 Release 0.3.0 measured 98.6. Hedged submissions add datagrams and about 2% more gradients. Raising the cyclic collector's threshold in the workers,
 which had helped the live fleet, gave 93.0 (87.0 to 93.9) against 89.7 (85.1 to 92.9) over 1.5 hours. The ranges overlap, and the fastest runs differ by 1%, so it was reverted.
+
+A profile of one gradient with AVX2 kernels left little to gain: its matrix products take 26 of about 30 ms, the slopes 1.2, and
+tanh, the bias and the copies 0.5 each. A fused native kernel could save a tenth at most. Submitting the honest gradients while the
+adversaries' are computed would save about 0.006 s a round, by the phases of a trace. Neither was built. With AVX-512 the three large
+products take 4.6 ms each instead of 8.1.
