@@ -5,10 +5,10 @@ from fleetgrad.simulation.faults.model.schedule import run_fault_schedule
 SEEDS_PER_TEST = 100
 
 
-def assert_promises_hold(seeds, faulty_round_count):
+def assert_promises_hold(seeds, faulty_round_count, has_icmp_errors=False):
     for seed in seeds:
-        result = run_fault_schedule(seed, faulty_round_count)
-        call = f"run_fault_schedule({seed}, {faulty_round_count})"
+        result = run_fault_schedule(seed, faulty_round_count, has_icmp_errors)
+        call = f"run_fault_schedule({seed}, {faulty_round_count}, {has_icmp_errors})"
         assert result.report.list_examples() == [], call
         assert result.unrecovered_agents == [], call
 
@@ -22,6 +22,11 @@ def test_short_schedules_keep_every_promise_and_recover(first_seed):
 @pytest.mark.parametrize("first_seed", range(10_000, 12_000, SEEDS_PER_TEST))
 def test_long_schedules_keep_every_promise_and_recover(first_seed):
     assert_promises_hold(range(first_seed, first_seed + SEEDS_PER_TEST), faulty_round_count=30)
+
+
+def test_schedules_with_icmp_errors_keep_every_promise_and_recover():
+    assert run_fault_schedule(20_000, 30, has_icmp_errors=True) != run_fault_schedule(20_000, 30)
+    assert_promises_hold(range(20_000, 20_000 + SEEDS_PER_TEST), faulty_round_count=30, has_icmp_errors=True)
 
 
 def test_agent_recovers_from_a_restart_after_many_lost_fetches():

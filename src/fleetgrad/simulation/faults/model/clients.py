@@ -52,9 +52,10 @@ class _Client(ABC):
 
 
 class HonestClient(_Client):
-    def start_agent(self, has_disk: bool) -> None:
+    def start_agent(self, has_disk: bool, has_icmp_errors: bool) -> None:
         """Start with no saved state. Without a disk, every restart does so."""
         self._store = _MemoryStore() if has_disk else None
+        self._has_icmp_errors = has_icmp_errors
         self.restart_agent()
 
     def restart_agent(self) -> None:
@@ -63,6 +64,17 @@ class HonestClient(_Client):
         self.agent = Agent(self.identity, world.now, store=self._store, listener=self._listener, rng=rng)
         self._timer_time = math.inf
         self._poll_agent()
+
+    def _send_request(self, replica_index: int, datagram: bytes) -> None:
+        super()._send_request(replica_index, datagram)
+        world, replica = self._world, self._replicas[replica_index]
+        # An error from a running replica is false: the request may still be served.
+        if self._has_icmp_errors and (not replica.is_running or world.draw_event(world.rates.loss)):
+            world.send_datagram(datagram, self._receive_icmp_error)
+
+    def _receive_icmp_error(self, request_datagram: bytes) -> None:
+        self.agent.handle_undelivered(request_datagram, self._world.now)
+        self._set_timer()
 
     def _receive_reply(self, datagram: bytes) -> None:
         self.agent.receive(datagram, self._world.now)

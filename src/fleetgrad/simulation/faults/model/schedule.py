@@ -75,7 +75,7 @@ def _create_identity(index: int, replica_count: int, spec: PolicySpec) -> tuple[
 
 
 class _Schedule:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, has_icmp_errors: bool) -> None:
         self._world = world = World(seed)
         rng = world.rng
         window_rounds = rng.choice((1, 1, 2))
@@ -103,7 +103,7 @@ class _Schedule:
         self._healing_actions: list[Callable[[], None]] = []
         self._revocable_indexes = (rng.randint(1, _HONEST_COUNT), _CLIENT_COUNT)
         for index, client in enumerate(self._honest):
-            client.start_agent(has_disk=index < 2)
+            client.start_agent(has_disk=index < 2, has_icmp_errors=has_icmp_errors)
 
     def _interrupt_replica(self, replica: ModelReplica, attribute: str, faulty_value: bool) -> None:
         setattr(replica, attribute, faulty_value)
@@ -215,8 +215,13 @@ class _Schedule:
         )
 
 
-def run_fault_schedule(seed: int, faulty_round_count: int = 10) -> ScheduleResult:
-    """The same arguments give the same history."""
-    schedule = _Schedule(seed)
+def run_fault_schedule(
+    seed: int, faulty_round_count: int = 10, has_icmp_errors: bool = False
+) -> ScheduleResult:
+    """The same arguments give the same history.
+
+    With `has_icmp_errors`, agents get reports of closed ports, which may be lost, late, repeated or false.
+    """
+    schedule = _Schedule(seed, has_icmp_errors)
     schedule.run_faulty_rounds(faulty_round_count)
     return schedule.run_recovery()
