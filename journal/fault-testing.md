@@ -114,8 +114,19 @@ replace runs of 79, 79 and 22 faults on earlier commits, which had no violation 
 
 ## The audit of release 0.3.0
 
-Every change since 0.2.0 was read against the promises, and the campaigns then ran once each on `c41be5a`. docs/promises.md has
-the figures. They replace these, which had no violation either:
+Every change since 0.2.0 was read against the promises, and the campaigns then ran once each on `c41be5a`, on seven cores of a busy machine:
+
+| Run | Faults | Requests | Acknowledged | Versions | Slowest recovery | Violations |
+|---|---|---|---|---|---|---|
+| `--seed 21` | 81 | 516,360 | 66,633 | 243 | 17.4 s | 0 |
+| `--seed 22` | 81 | 518,844 | 64,942 | 244 | 11.0 s | 0 |
+| `--seed 26` | 81 | 488,499 | 59,326 | 224 | 10.6 s | 0 |
+| `--seed 23 --replica-count 5` | 81 | 622,051 | 79,607 | 295 | 12.8 s | 0 |
+| `--seed 25 --replica-count 5` | 81 | 582,518 | 74,459 | 273 | 11.3 s | 0 |
+| A scripted rolling upgrade of three replicas from 0.2.0, with its data and agents | 30 | 297,813 | 34,708 | 136 | 12.2 s | 0 |
+
+Only seed 26, which had no second checker, included the release's last change, the limit on fetches after losses. The upgrade had 20 faults
+between mixed releases, 5 rollbacks, 20 revocations and 24 backups. `make fault-test` passed in 41 minutes. The runs before these had no violation either:
 
 | Run at `0f96187`, on an 8-core machine | Faults | Requests | Acknowledged | Versions | Slowest recovery |
 |---|---|---|---|---|---|
@@ -179,3 +190,30 @@ the sliding hour after 85. The four slowest schedules all had this cause. The su
 The slowest schedule of 0.2.0 has the same cause, so its zero is probably luck. The third variant is in the release. On 4,000 further seeds, 60000 to 63999, it
 had no miss, and the slowest took 106 rounds. It gives no bound, since small reservations add up too. Counting reservations for less time would give one, and
 would break the byte budget, which ranks higher. Two simulated hours of 3,000 agents gave the same report with and without it, so the attack matrix was not restarted.
+
+## The audit of release 0.4.0
+
+The changes to the agent and the server since 0.3.0 were read against the promises, and each run in docs/promises.md ran once, on `69cd159`.
+The runs with real agents used `4c35e74`, whose agent and server are the same. No existing test was removed or weakened: two in
+`test_round_clock.py` pass the new argument `start_time`, and keep their expected values.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| A queued ICMP error, with or without a request's nonce, dropped the next request to that replica | A server that had reopened its port received nothing, and did with 0.3.0 | The transport empties the queue before it sends |
+| An ICMP error can exceed its request's reservation | By 588 bytes for a 1,201-byte submission over IPv6. If it is duplicated, by 1,876, and by 548 over IPv4 | Stated in docs/agent.md; see closed-ports.md |
+| No model schedule reached the retry after an ICMP error | The model had no such errors | `has_icmp_errors`. It is an option because its random draws would change every existing seed, including regression seed 52243. The slowest of 4,000 schedules recovered in 99 rounds with it, and in 101 without |
+| Campaigns hardly reach the immediate close after an overrun | 1 of 709 rounds in three campaigns | One campaign with a 2.2 s sleep in the step: at least 69 of its 78 rounds were followed by an immediate close |
+| One very late reply makes an agent submit for several future slots at once | After a link was down, TCP delivered replies 69 s late. Such agents of both releases sent about 25 requests in 0.2 s, and got `overloaded` for the last submissions | Not changed: it breaks no promise. The likely cause is the planner's lead, which follows the round-trip estimate |
+
+The expected retry storm did not occur, because an ICMP error goes through the same backoff as a timeout. With all replicas down for
+23 s, the busiest second of 90 UDP agents had 43 requests, against 39 without a fault and 58 for agents of 0.3.0. After an immediate restart of all
+replicas, the last UDP agent was served within 11 s over IPv4 and 21 s over IPv6, in both releases. The fault fell at different phases of the round.
+
+### Another second checker
+
+It was written anew, and decodes the entries, manifests and histories itself. It also requires that a client sent every payload in
+a manifest, and that no interim outcome follows a terminal one. It made 4.6 million checks in the four campaigns, and named each of 12 planted
+violations, one per promise, in the history of seed 41.
+
+It first seemed to miss the stale read. The plant had lowered a reply from version 233 to 228, but its request had left 36 s earlier, at version 224,
+so that was no violation. Slow links hardly test `latest_version`; the fast agents and the probes do.
