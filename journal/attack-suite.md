@@ -81,7 +81,7 @@ repetition test (0.93 to 0.97), were both weaker than full decoys.
 
 ## The reported matrix found what the sweeps missed
 
-`docs/results.md` has the figures. After 6 hours `adaptive_decoys` had recovered to 0.96 to 0.98, and the worst were `stale_firmware`
+[Earlier matrices](earlier-matrices.md) has later figures. After 6 hours `adaptive_decoys` had recovered to 0.96 to 0.98, and the worst were `stale_firmware`
 and plain `alie`. Both had been dropped from the sweeps: `alie` had kept 0.99 in stage 2. **Rerun the whole suite after every change
 of the defence, and rank attacks at the reported horizon.** A sweep of ALIE followed (seed 1, 3 hours):
 

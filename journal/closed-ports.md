@@ -30,7 +30,8 @@ reservation, and its reply is still accepted.
 
 **Loopback flatters this.** Between hosts, Linux sends one IPv4 error a second to each address. With real agents in network
 namespaces and a killed replica, 28 of 28 with their own addresses were served within 0.11 s (before: a median of 1.72 s). Of 68
-behind one address, as with a carrier's NAT, 25 were. A link that goes down gains almost nothing, so `--silent-failure` measures that case.
+behind one address, as with a carrier's NAT, 25 were. A link that goes down gains almost nothing, so `--silent-failure` measures that case:
+5.4 s in one run, as before.
 
 ## What went wrong
 

@@ -76,3 +76,8 @@ Not done:
 - **Preparing the step during the pull.** Rounds that follow each other at once leave no idle time for the preparation.
   It could save about 0.15 s a round, but would compete for the GIL with a pull that has a timeout of 0.4 s.
 - **More than 30,000 rows a round.** The entry must fit one etcd transaction, and the learner is saturated at that size.
+
+## On an idle machine
+
+Three default runs gave 11,560 to 11,830, with no outlier. The growth table is in [the manual](../docs/performance.md#ingest). Its
+AVX2 cores are slower than those above, so the learner became the limit at six workers instead of three.
