@@ -182,15 +182,13 @@ class Channel:
         self.meter.record_bytes(len(datagram) + 2 * self._overhead.per_datagram + _ICMP_HEADER_SIZE, now)
         if sent.timeout_time == math.inf:
             return None
-        sent.timeout_time = math.inf
-        self._record_failure(sent, now)
+        self._record_timeout(sent, now)
         return sent
 
     def expire_requests(self, now: float) -> None:
         for nonce, sent in list(self._sent.items()):
             if sent.timeout_time <= now:
-                sent.timeout_time = math.inf
-                self._record_failure(sent, now)
+                self._record_timeout(sent, now)
             if sent.sent_time + MAX_ROUND_TRIP_SECONDS <= now:
                 self._release_bytes(self._sent.pop(nonce), sent.reserved_bytes)
 
@@ -208,6 +206,10 @@ class Channel:
             self.link.suspend_until(
                 now + (HOUR_SECONDS if reply.reason in _PERMANENT_REASONS else reply.value / 1000)
             )
+
+    def _record_timeout(self, sent: SentRequest, now: float) -> None:
+        sent.timeout_time = math.inf
+        self._record_failure(sent, now)
 
     def _record_failure(self, sent: SentRequest, now: float) -> None:
         is_current_replica = sent.replica_index == self.link.replica_index

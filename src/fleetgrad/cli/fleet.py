@@ -16,14 +16,13 @@ application = create_application()
 def _check_no_real_devices(directory: Path) -> None:
     """Only a cluster that runs in real time can be in production."""
     from fleetgrad.server.admin_client import AdminClient
-    from fleetgrad.simulation.shard import format_member_name
+    from fleetgrad.simulation.shard import is_member_name
 
     client = AdminClient(directory)
     if client.get_job().config.coordinator.time_scale != 1:
         return
     for device in client.iterate_devices({}):
-        index = device.name.rpartition("-")[2]
-        if not (device.is_revoked or (index.isdecimal() and device.name == format_member_name(int(index)))):
+        if not (device.is_revoked or is_member_name(device.name)):
             raise InputError(
                 f"the cluster in directory={directory} has the real device name={device.name!r}, whose "
                 "policy the simulated agents and adversaries would train; choose another --directory, "

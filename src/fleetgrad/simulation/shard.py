@@ -36,6 +36,11 @@ def format_member_name(member_index: int) -> str:
     return f"{_NAME_PREFIX}{member_index}"
 
 
+def is_member_name(name: str) -> bool:
+    index = name.removeprefix(_NAME_PREFIX)
+    return index.isdecimal() and name == format_member_name(int(index))
+
+
 @dataclass(frozen=True)
 class Provisioning:
     """How simulated controllers get their names and keys, and reach the coordinator."""
