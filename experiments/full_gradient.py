@@ -18,9 +18,9 @@ from scipy.linalg import solve
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
-from fleetgrad.learning.estimator import estimate_full_gradients
+from fleetgrad.estimation.estimator import estimate_full_gradients
+from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.learning.trajectories import collect_trajectories
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import backpropagate, compute_activations, compute_outputs, split_layers
 from fleetgrad.simulation.report import RunRecorder

@@ -16,12 +16,12 @@ import numpy as np
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.envs.factory import create_task
-from fleetgrad.learning.advantages import compute_advantages
-from fleetgrad.learning.estimator import compute_weighted_score
+from fleetgrad.estimation.advantages import compute_advantages
+from fleetgrad.estimation.estimator import compute_weighted_score
+from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext
-from fleetgrad.learning.trajectories import collect_trajectories
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_outputs

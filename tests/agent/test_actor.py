@@ -12,8 +12,8 @@ from fleetgrad.agent.actor import Actor
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.thermostat import Thermostat
 from fleetgrad.errors import InputError
-from fleetgrad.learning.estimator import compute_full_gradient
-from fleetgrad.learning.trajectories import Trajectories
+from fleetgrad.estimation.estimator import compute_full_gradient
+from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.network import select_actions

@@ -8,9 +8,9 @@ from pathlib import Path
 import numpy as np
 
 from fleetgrad.agent.identity import Identity, ReplicaAddress, convert_to_document
-from fleetgrad.learning.advantages import compute_advantages
-from fleetgrad.learning.estimator import compute_full_gradient
-from fleetgrad.learning.trajectories import Trajectories
+from fleetgrad.estimation.advantages import compute_advantages
+from fleetgrad.estimation.estimator import compute_full_gradient
+from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.generator import generate_words

@@ -22,7 +22,7 @@ from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.envs.factory import create_task
-from fleetgrad.learning.estimator import estimate_full_gradients
+from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.network import select_actions
 from fleetgrad.policy.weights import convert_to_tensors

@@ -6,7 +6,7 @@ import numpy as np
 
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
-from fleetgrad.learning.estimator import estimate_block_gradients
+from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext

@@ -9,7 +9,8 @@ from scipy.spatial.distance import cdist
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import FleetgradError
-from fleetgrad.learning.estimator import estimate_full_gradients
+from fleetgrad.estimation.estimator import estimate_full_gradients
+from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.fedpg_br import AdamState, FedPgBrLearner, compute_gradient_pair
 from fleetgrad.learning.fedpg_br_basis import ParameterBasis
@@ -19,7 +20,6 @@ from fleetgrad.learning.fedpg_br_filter import (
     select_within_radius,
 )
 from fleetgrad.learning.interface import GradientBatch, StepContext
-from fleetgrad.learning.trajectories import Trajectories
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, split_layers

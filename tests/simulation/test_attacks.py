@@ -7,7 +7,7 @@ from scipy.spatial.distance import cdist, pdist
 from fleetgrad.config.scenario import FleetConfig, load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.estimator import estimate_block_gradients
+from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext

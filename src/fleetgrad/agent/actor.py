@@ -9,8 +9,8 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.sources import Gradient, LatestGradient
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
-from fleetgrad.learning.estimator import compute_full_gradient
-from fleetgrad.learning.trajectories import Trajectories
+from fleetgrad.estimation.estimator import compute_full_gradient
+from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import SampleArray
 from fleetgrad.policy.network import sample_actions, select_actions

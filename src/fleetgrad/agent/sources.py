@@ -10,7 +10,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.task import Task
-from fleetgrad.learning.estimator import estimate_full_gradients
+from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.policy.basis import BlockBasis
 
 
@@ -18,7 +18,7 @@ class Gradient(NamedTuple):
     policy: Policy
     """The policy that explored."""
     values: FloatArray
-    """The ascent direction over all parameters, from `learning.estimator.compute_full_gradient`."""
+    """The ascent direction over all parameters, from `estimation.estimator.compute_full_gradient`."""
 
 
 class GradientSource(Protocol):

@@ -10,11 +10,11 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.task import Task
-from fleetgrad.learning.advantages import compute_advantages
+from fleetgrad.estimation.advantages import compute_advantages
+from fleetgrad.estimation.trajectories import Trajectories, collect_trajectories
 from fleetgrad.learning.fedpg_br_basis import ParameterBasis
 from fleetgrad.learning.fedpg_br_filter import compute_squared_distances, filter_gradients
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
-from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.policy.spec import PolicySpec

@@ -7,9 +7,9 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
-from fleetgrad.learning.advantages import compute_advantages, compute_return_residuals
-from fleetgrad.learning.estimator import compute_weighted_score
-from fleetgrad.learning.trajectories import Trajectories, run_episodes
+from fleetgrad.estimation.advantages import compute_advantages, compute_return_residuals
+from fleetgrad.estimation.estimator import compute_weighted_score
+from fleetgrad.estimation.trajectories import Trajectories, run_episodes
 from fleetgrad.policy.basis import BlockBasis
 
 _PAIRS_PER_MEMBER = 8

@@ -4,7 +4,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.task import Task
-from fleetgrad.learning.trajectories import collect_trajectories
+from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import backpropagate, compute_outputs, split_layers

@@ -13,7 +13,7 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.estimator import estimate_block_gradients
+from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.coefficients import Coefficients

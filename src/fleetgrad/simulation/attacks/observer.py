@@ -9,9 +9,9 @@ import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.learning.advantages import compute_discounted_sums
-from fleetgrad.learning.estimator import compute_weighted_score
-from fleetgrad.learning.trajectories import collect_trajectories, run_episodes
+from fleetgrad.estimation.advantages import compute_discounted_sums
+from fleetgrad.estimation.estimator import compute_weighted_score
+from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.simulation.attacks.interface import AttackContext

@@ -6,8 +6,8 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.envs.task import Population, Task
-from fleetgrad.learning.advantages import compute_advantages
-from fleetgrad.learning.trajectories import (
+from fleetgrad.estimation.advantages import compute_advantages
+from fleetgrad.estimation.trajectories import (
     MemberParameters,
     Trajectories,
     collect_trajectories,

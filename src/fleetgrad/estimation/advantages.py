@@ -3,7 +3,7 @@
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.learning.trajectories import Trajectories
+from fleetgrad.estimation.trajectories import Trajectories
 
 _FOLD_COUNT = 4
 _RIDGE = 10.0

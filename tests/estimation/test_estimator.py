@@ -8,14 +8,14 @@ from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.advantages import (
+from fleetgrad.estimation.advantages import (
     compute_advantages,
     compute_discounted_sums,
     compute_return_residuals,
 )
-from fleetgrad.learning.estimator import compute_full_gradient, estimate_full_gradients
+from fleetgrad.estimation.estimator import compute_full_gradient, estimate_full_gradients
+from fleetgrad.estimation.trajectories import Trajectories, collect_trajectories
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.learning.trajectories import Trajectories, collect_trajectories
 from fleetgrad.policy.weights import convert_to_tensors
 from tests.learning.harness import Fleet, TrackingTask
 

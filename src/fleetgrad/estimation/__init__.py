@@ -1,0 +1,1 @@
+"""Episodes, gradient estimators and the fitted building model. Runs on controllers: imports only NumPy."""
