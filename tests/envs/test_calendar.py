@@ -3,9 +3,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from safetensors.numpy import load, save
 
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
-from fleetgrad.envs.buildings.calendar import read_calendar
+from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 
@@ -95,3 +96,16 @@ def test_evaluation_days_are_never_used_for_training():
     assert (len(fleet), len(evaluation)) == (8, 2)
     assert fleet == simulator
     assert not fleet & evaluation
+
+
+def test_task_from_serialized_calendar_reads_no_file():
+    files = {f"{name}_file": str(WEATHER_PATH.with_name(f"{name}.csv")) for name in ("tariff", "events")}
+    config = CalendarConfig(**DAYS, **files, weather_file=str(WEATHER_PATH))
+    calendar = Calendar.from_arrays(load(save(read_calendar(config).to_arrays())))
+    restored = create_task(EnvironmentConfig(calendar=CalendarConfig(**DAYS, tariff_file="absent")), calendar)
+    indexes = np.arange(20)
+    expected, actual = (
+        task.create_problem("fleet", indexes, indexes).compute_schedule_returns(np.zeros((24, 20)))
+        for task in (create_task(EnvironmentConfig(calendar=config)), restored)
+    )
+    np.testing.assert_array_equal(actual, expected)

@@ -1,11 +1,14 @@
 """Recorded weather, tariff and events, resampled to 24 hours from each local midnight."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime, time, timedelta, timezone
 from pathlib import Path
+from typing import Any
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.cells import TIME_OF_DAY_PATTERN
@@ -30,6 +33,23 @@ class Calendar:
     weather: Weather | None
     prices: FloatArray | None
     events: Events | None
+
+    def to_arrays(self) -> dict[str, NDArray[Any]]:
+        """Return every value as a named contiguous array, which `safetensors.numpy.save` accepts."""
+        arrays: dict[str, Any] = {"day_count": np.array([self.day_count], np.int64), "prices": self.prices}
+        for group in (self.weather, self.events):
+            arrays |= group._asdict() if group else {}
+        return {name: np.ascontiguousarray(values) for name, values in arrays.items() if values is not None}
+
+    @classmethod
+    def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> "Calendar":
+        """Invert `to_arrays`. Reads no file."""
+        return cls(
+            int(arrays["day_count"][0]),
+            Weather(*(arrays[name] for name in Weather._fields)) if "temperature" in arrays else None,
+            arrays.get("prices"),
+            Events(*(arrays[name] for name in Events._fields)) if "is_active" in arrays else None,
+        )
 
     def draw_days(
         self, population: Population, episode_keys: Keys

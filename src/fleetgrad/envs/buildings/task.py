@@ -7,7 +7,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.envs.buildings import baselines, days
-from fleetgrad.envs.buildings.calendar import read_calendar
+from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.days import HOUR_COUNT
 from fleetgrad.envs.buildings.observations import OBSERVATION_NAMES, OBSERVATION_SCHEMA, Observer
 from fleetgrad.envs.buildings.population import BUILDING_TYPES, draw_buildings
@@ -53,9 +53,10 @@ class BuildingTask:
     action_std = 0.15
     """Exploration noise of 0.75 K. More biases the deployed policy away from the comfort limit."""
 
-    def __init__(self, config: EnvironmentConfig) -> None:
+    def __init__(self, config: EnvironmentConfig, calendar: Calendar | None = None) -> None:
+        """If `calendar` is given, the files that `config.calendar` names are not read."""
         self._config = config
-        self._calendar = read_calendar(config.calendar) if config.calendar else None
+        self._calendar = calendar or (read_calendar(config.calendar) if config.calendar else None)
 
     def _get_model_error(self, population: Population) -> tuple[float, float]:
         """Return the population's (mismatch, diversity)."""
