@@ -1,0 +1,1 @@
+"""Small vectorized tasks on which the defence is tested besides the buildings."""
