@@ -47,6 +47,7 @@ def test_default_retains_the_gain_under_attack(tmp_path):
     honest = json.loads((tmp_path / "default.none.1.json").read_text())["report"]
     assert honest["final_return"] > honest["thermostat_return"] + 0.5
     assert results["none"]["honest_refusal_rate"] < 0.02
+    assert 0 < results["none"]["event_load_ratios"][0] < 1
     assert (tmp_path / "retained-gain.png").stat().st_size > 10_000
 
 
@@ -67,6 +68,17 @@ def test_shards_resume_from_files_and_refuse_another_scenario(tmp_path):
         run_benchmark(tmp_path, REDUCED_SIZE, **options)
 
 
+def test_listed_jobs_run_separately_and_merge_into_one_table(tmp_path):
+    run_benchmark(tmp_path, TINY_SIZE, variants=["valve"], attacks=["zeros"], list_jobs=True)
+    names = (tmp_path / "jobs.txt").read_text().split()
+    assert names == ["valve.none.1", "valve.zeros.1"]
+    run_benchmark(tmp_path, TINY_SIZE, jobs=names)
+    assert not (tmp_path / "table.md").exists()
+    result = run_attacks_benchmark(output_directory=tmp_path, merge=True)
+    assert (result["finished_run_count"], result["missing_run_count"]) == (2, 0)
+    assert "| valve | zeros |" in (tmp_path / "table.md").read_text()
+
+
 def test_every_attacked_run_has_an_honest_pair():
     runs = list_runs(["default", "adversaries_30"], ["ipm"], [1, 2])
     assert {run.honest_pair for run in runs} <= set(runs)
@@ -78,6 +90,7 @@ def test_every_attacked_run_has_an_honest_pair():
     [
         ({"attacks": ["imp"]}, "attacks=.*imp"),
         ({"variants": ["x"]}, "variants"),
+        ({"jobs": ["default.zeros"]}, "VARIANT.ATTACK.SEED"),
         ({"shard_index": 1}, "shard"),
     ],
 )

@@ -2,12 +2,14 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.errors import FleetgradError
+from fleetgrad.learning.factory import create_learner
 from fleetgrad.simulation.runner import simulate_scenario
 
 REPOSITORY = Path(__file__).parents[2]
@@ -66,6 +68,18 @@ def test_result_depends_on_the_seed_and_not_on_the_worker_count():
     assert first == second
     assert first.committed_versions > 0
     assert first.final_return != third.final_return
+
+
+def test_failover_replaces_the_learner_at_its_interval(monkeypatch):
+    learners = []
+
+    def record_learner(*arguments):
+        learners.append(Mock(wraps=create_learner(*arguments)))
+        return learners[-1]
+
+    monkeypatch.setattr("fleetgrad.simulation.virtual.create_learner", record_learner)
+    simulate("hours=0.1", "failover_interval_minutes=2.5", "learning.episodes_per_gradient=2")
+    assert [learner.prepare_step.call_count for learner in learners] == [4, 5, 3]
 
 
 def test_plugins_replace_the_link_and_availability_models(monkeypatch):

@@ -65,6 +65,8 @@ class EvaluationConfig(Section, frozen=True):
 class Scenario(JobConfig, frozen=True):
     seed: Annotated[int, Meta(ge=0)] = 0
     hours: Annotated[float, Meta(gt=0, le=100_000)] = 6.0
+    failover_interval_minutes: Annotated[float, Meta(gt=0)] = math.inf
+    """`simulate` replaces the learner at this interval with one that has only the committed state."""
     fleet: FleetConfig = field(default_factory=FleetConfig)
     evaluation: EvaluationConfig = field(default_factory=EvaluationConfig)
     fedpg_br: FedPgBrConfig = field(default_factory=FedPgBrConfig)

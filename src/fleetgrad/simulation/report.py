@@ -52,6 +52,7 @@ class Report(msgspec.Struct, kw_only=True):
     honest_refusal_rate: float
     paused_rounds: dict[str, int]
     """By reason."""
+    rollback_count: int
     mean_row_count: float
     mean_diagnostics: dict[str, float]
     wall_seconds: float
@@ -112,12 +113,13 @@ class RunRecorder:
         groups = self._create_group_results(statistics)
         pause_counts: Counter[str] = Counter()
         totals: dict[str, list[float]] = {}
-        row_counts = []
+        row_counts, versions = [], [curve[0].version]
         for body in rounds:
             if body.step is None:
                 pause_counts[body.pause_reason.partition(":")[0]] += 1
                 continue
             row_counts.append(body.row_count)
+            versions.append(body.step.version)
             for name, value in body.diagnostics.items():
                 totals.setdefault(name, []).append(value)
         return Report(
@@ -143,6 +145,8 @@ class RunRecorder:
             request_count=statistics.request_count,
             honest_refusal_rate=next(group.refusal_rate for group in groups if group.group == "honest"),
             paused_rounds=dict(pause_counts),
+            # A version that no round produced is a rollback.
+            rollback_count=int((np.diff([*versions, curve[-1].version + 1]) > 1).sum()),
             mean_row_count=float(np.mean(row_counts or 0)),
             mean_diagnostics={name: float(np.mean(values)) for name, values in totals.items()},
             wall_seconds=wall_seconds,

@@ -65,21 +65,21 @@ def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisionin
 class _Fleet:
     """Runs the workers through one round at a time."""
 
-    def __init__(
-        self, pool: WorkerPool, executor: Executor, archive: Archive, trainer: Trainer, learner: Learner
-    ) -> None:
+    def __init__(self, pool: WorkerPool, executor: Executor, archive: Archive, trainer: Trainer) -> None:
         self._pool, self._executor = pool, executor
-        self._archive, self._trainer, self._learner = archive, trainer, learner
+        self._archive, self._trainer = archive, trainer
         self._new_jobs: list[RoutedJob] = []
         self._batch_numbers = count()
 
-    def run_round(self, open_time: float, close_time: float, lookahead_time: float) -> list[Candidate]:
+    def run_round(
+        self, learner: Learner, open_time: float, close_time: float, lookahead_time: float
+    ) -> list[Candidate]:
         """Let the honest agents submit, show their rows to the attacks, and let the adversaries submit."""
         archive, trainer = self._archive, self._trainer
         context = create_step_context(archive)
         self._pool.start_call("open_round", open_time, close_time, lookahead_time)
         honest_phase = self._executor.submit(self._run_honest_members, close_time)
-        self._learner.prepare_step(context)
+        learner.prepare_step(context)
         candidates, adversary_jobs = honest_phase.result()
         if not adversary_jobs:
             return candidates
@@ -89,7 +89,7 @@ class _Fleet:
         adversary_jobs.sort(key=lambda routed: (routed.job.member_index, routed.number))
         jobs = [routed.job for routed in adversary_jobs]
         rng = np.random.default_rng([trainer.scenario.seed, archive.state.round_index, 1])
-        trainer.craft_gradients(jobs, context, honest, lambda: self._learner, close_time, rng)
+        trainer.craft_gradients(jobs, context, honest, lambda: learner, close_time, rng)
         return self._submit_jobs(adversary_jobs)
 
     def _run_honest_members(self, close_time: float) -> tuple[list[Candidate], list[RoutedJob]]:
@@ -167,11 +167,17 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             _enrol_members(archive, trainer, provisioning)  # while the workers start
             if fills_large_machine:
                 pool.pin_workers()
-            fleet = _Fleet(pool, executor, archive, trainer, learner)
+            fleet = _Fleet(pool, executor, archive, trainer)
             for closed_count in range(1, round_count + 1):
                 close_time = closed_count * round_seconds
                 lookahead_time = min(closed_count + 1, round_count) * round_seconds
-                candidates = fleet.run_round(close_time - round_seconds, close_time, lookahead_time)
+                open_time, failover_seconds = (
+                    close_time - round_seconds,
+                    60 * scenario.failover_interval_minutes,
+                )
+                if open_time // failover_seconds != close_time // failover_seconds:
+                    learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
+                candidates = fleet.run_round(learner, open_time, close_time, lookahead_time)
                 body = close_round(archive, learner, candidates)
                 archive.append_entries([create_entry(archive.state, body, close_time)])
                 version = archive.state.version

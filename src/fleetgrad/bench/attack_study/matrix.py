@@ -2,8 +2,10 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NamedTuple
 
+from fleetgrad.config.scenario import Scenario, load_scenario
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks.registry import ATTACKS
 
@@ -24,6 +26,9 @@ class Variant:
     attacked_seed_count: int | None = None
     honest_seed_count: int | None = None
     """None means every seed. Zero means that the honest pair is the default variant's."""
+    scenario_name: str = ""
+    """If not empty, the scenario file of this name replaces the given one, in the same directory."""
+    unfiltered_variant: str = ""
 
 
 class Run(NamedTuple):
@@ -32,13 +37,23 @@ class Run(NamedTuple):
     seed: int
 
     @property
+    def name(self) -> str:
+        return f"{self.variant}.{self.attack}.{self.seed}"
+
+    @property
     def file_name(self) -> str:
-        return f"{self.variant}.{self.attack}.{self.seed}.json"
+        return f"{self.name}.json"
 
     @property
     def honest_pair(self) -> "Run":
         has_honest_run = VARIANTS[self.variant].honest_seed_count != 0
         return Run(self.variant if has_honest_run else DEFAULT_VARIANT, HONEST, self.seed)
+
+    def load_scenario(self, path: Path, overrides: Sequence[str]) -> Scenario:
+        variant = VARIANTS[self.variant]
+        selection = (f"seed={self.seed}", f"fleet.attack={self.attack}", "fleet.attack_options={}")
+        path = path.with_stem(variant.scenario_name or path.stem)
+        return load_scenario(path, [*overrides, *selection, *variant.overrides])
 
 
 _ALL_ATTACKS = tuple(name for name in ATTACKS if name != HONEST)
@@ -48,19 +63,12 @@ _SLOW_LINKS = "fleet.link_options.min_delay_seconds=300"
 _NARROW_SIMULATOR = "environment.simulator.diversity=0"
 _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
 _FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
-_GROUP_FILTERS = ("collusion_filter", "history_filter", "correlation_filter")
-_FILTER_ABLATIONS = {
-    "no_history_filter": (("history_filter",), "adaptive_decoys"),
-    "no_correlation_filter": (("correlation_filter",), "compensation"),
-    "no_reputation_filter": (("reputation_filter",), "stale_firmware"),
-    "no_group_filters": (_GROUP_FILTERS, "adaptive_decoys"),
-    "no_pessimistic_aggregate": (("pessimistic_aggregate",), WORST_ATTACK),
-}
-"""The settings to turn off, and an attack that they exist for."""
+_FAILOVER_ATTACKS = ("adaptive", "adaptive_small", "decoys", "ipm_noisy", WORST_ATTACK)
+_MAJORITY_ATTACKS = ("adaptive_decoys", "drift", "random_noise", "sign_flip", WORST_ATTACK)
+_OTHER_TASKS = ("inventory", "valve", "battery")
 _HONEST_ABLATIONS = {
     "slow_links_uncorrected": (_SLOW_LINKS, "learning.staleness=none"),
     "slow_links_discarded": (_SLOW_LINKS, "learning.staleness=discard"),
-    "narrow_simulator_unrepaired": (_NARROW_SIMULATOR, "learning.metric_repair=false"),
     **{f"budget_{budget}": (f"fleet.byte_budget={budget}",) for budget in BYTE_BUDGETS},
 }
 # 4,000 adversarial identities, a fifth of the enrolled fleet, of which about 570 submit at any time.
@@ -75,24 +83,38 @@ _SPARE_IDENTITIES = (
 VARIANTS = {
     "24_hours": Variant(("hours=24",), (WORST_ATTACK, "drift_cancelling", "decoys"), 1, 1),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
-    DEFAULT_VARIANT: Variant(("evaluation.interval_rounds=1",), _ALL_ATTACKS),
+    DEFAULT_VARIANT: Variant((), _ALL_ATTACKS, unfiltered_variant="unfiltered"),
+    "failovers": Variant(("failover_interval_minutes=30",), (HONEST, *_FAILOVER_ATTACKS), None, 0),
     "unfiltered": Variant((_UNFILTERED,)),
     "slow_links": Variant((_SLOW_LINKS,), (WORST_ATTACK,), 1),
     "narrow_simulator": Variant((_NARROW_SIMULATOR,), ("sign_flip", WORST_ATTACK), 1, 1),
     "lag_20": Variant(("coordinator.max_version_lag=20",), (WORST_ATTACK,), 1, 1),
-    "adversaries_30": Variant(("fleet.adversary_fraction=0.3",), ("adaptive_decoys", WORST_ATTACK), 1, 0),
-    "adversaries_40": Variant(("fleet.adversary_fraction=0.4",), ("adaptive_decoys", WORST_ATTACK), 1, 0),
-    "fixed_block": Variant(("coordinator.rotation_versions=65535",), honest_seed_count=1),
     **{
-        name: Variant(tuple(f"learning.{setting}=false" for setting in settings), (attack,), 1, 0)
-        for name, (settings, attack) in _FILTER_ABLATIONS.items()
+        f"adversaries_{percent}": Variant(
+            (f"fleet.adversary_fraction={percent / 100}",), _MAJORITY_ATTACKS, 1, 0
+        )
+        for percent in (30, 40, 70)
     },
+    "fixed_block": Variant(("coordinator.rotation_versions=65535",), honest_seed_count=1),
     **{name: Variant(changes, honest_seed_count=1) for name, changes in _HONEST_ABLATIONS.items()},
+    **{
+        name: Variant((), _ALL_ATTACKS, scenario_name=name, unfiltered_variant=f"{name}_unfiltered")
+        for name in _OTHER_TASKS
+    },
+    **{f"{name}_unfiltered": Variant((_UNFILTERED,), scenario_name=name) for name in _OTHER_TASKS},
     "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", WORST_ATTACK), honest_seed_count=0),
     "first_rounds": Variant(_FIRST_ROUNDS),
     "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),
     SHORT_UNFILTERED_VARIANT: Variant((_UNFILTERED, "hours=1"), _ALL_ATTACKS, 1, 1),
 }
+
+
+def parse_run(name: str) -> Run:
+    """Invert `Run.name`. Any attack may be combined with any variant."""
+    match name.split("."):
+        case [variant, attack, seed] if variant in VARIANTS and attack in ATTACKS and seed.isdecimal():
+            return Run(variant, attack, int(seed))
+    raise InputError(f"job {name!r} is not VARIANT.ATTACK.SEED with a known variant and attack")
 
 
 def list_runs(variants: Sequence[str], attacks: Sequence[str], seeds: Sequence[int]) -> list[Run]:

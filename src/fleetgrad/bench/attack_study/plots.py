@@ -113,7 +113,7 @@ def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
 def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], directory: Path) -> None:
     attacked = sorted((r for r in results if r.attack != HONEST), key=lambda r: min(r.retained_gains))
     if attacks := [result.attack for result in attacked if result.variant == DEFAULT_VARIANT]:
-        figure, (learning_axes, *gain_axes) = _create_figure(12, 6, (2.2, 1, 1))
+        figure, (learning_axes, *gain_axes) = _create_figure(12, 8, (2.2, 1, 1))
         # The attack with the lowest final gain, and the one with the lowest gain at any time.
         cases = [result for result in attacked if result.variant == DEFAULT_VARIANT]
         deepest = min(cases, key=lambda result: result.min_gain_after_first_hour or 0)

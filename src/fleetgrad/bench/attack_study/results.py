@@ -6,7 +6,8 @@ from statistics import fmean
 
 import msgspec
 
-from fleetgrad.bench.attack_study.matrix import DEFAULT_VARIANT, HONEST, Run
+from fleetgrad.bench.attack_study.files import RunFile
+from fleetgrad.bench.attack_study.matrix import DEFAULT_VARIANT, HONEST, VARIANTS, Run
 from fleetgrad.simulation.report import Report
 
 TARGET_FRACTION = 0.9
@@ -22,19 +23,31 @@ class CaseResult(msgspec.Struct):
     final_returns: list[float]
     retained_gains: list[float]
     """Against `Run.honest_pair`."""
+    retained_gains_over_precooling: list[float]
     relative_gains: list[float]
     """Against the honest run of the default variant with the same seed, where there is one."""
     hours_to_target: list[float | None]
     """None if the run never reached TARGET_FRACTION of its honest pair's final gain."""
     min_gain_after_first_hour: float | None
     """The lowest gain of any evaluated version and seed. Below 0 it is worse than the thermostat."""
+    min_retained_gain_after_first_hour: float | None
+    """The same, against the honest pair at the same time instead of at its end."""
+    min_gain_over_version_0: float
+    """The lowest gain of any evaluated version and seed, minus that of version 0. At most 0."""
     honest_refusal_rate: float
     adversary_refusal_rate: float | None
     paused_round_count: float
+    rollback_counts: list[int]
+    event_load_ratios: list[float]
+    """The final policy's power during events, over the thermostat's."""
     mean_bytes_per_online_hour: float
     max_bytes_in_any_hour: int
     group_retained_gains: dict[str, float]
     """By building type, over all seeds."""
+    min_group_retained_gains: dict[str, float]
+    """By building type, on its worst seed."""
+    group_gains_against_unfiltered: dict[str, float]
+    """Against the honest runs of `Variant.unfiltered_variant`, over all seeds."""
     group_refusal_rates: dict[str, float]
 
 
@@ -42,9 +55,10 @@ def _divide_gains(gain: float, honest_gain: float) -> float:
     return gain / honest_gain if honest_gain > 0 else math.nan
 
 
-def compute_gain(value: float, honest: Report) -> float:
-    """Return 0 at the thermostat's return and 1 at the honest run's final return; NaN if that is no gain."""
-    return _divide_gains(value - honest.thermostat_return, honest.final_return - honest.thermostat_return)
+def compute_gain(value: float, honest: Report, baseline: str = "thermostat") -> float:
+    """Return 0 at the return of `baseline` and 1 at the honest run's final return; NaN if that is no gain."""
+    baseline_return = honest.baseline_returns[baseline]
+    return _divide_gains(value - baseline_return, honest.final_return - baseline_return)
 
 
 def find_hours_to_target(report: Report, honest: Report) -> float | None:
@@ -67,13 +81,37 @@ def _average_refusal_rates(reports: list[Report]) -> dict[str, float]:
     return {name: fmean(values) for name, values in rates.items()}
 
 
-def _summarize_case(runs: list[Run], reports: Mapping[Run, Report]) -> CaseResult:
-    attacked = [reports[run] for run in runs]
-    honest = [reports[run.honest_pair] for run in runs]
+def _divide_group_gains(reports: list[Report], references: list[Report]) -> dict[str, float]:
+    gains = _average_group_gains(reports)
+    return {name: _divide_gains(gains[name], gain) for name, gain in _average_group_gains(references).items()}
+
+
+def _list_late_retained_gains(report: Report, honest: Report) -> list[float]:
+    """Compare each evaluated version after the first hour with the honest run at the same time."""
+    honest_gains = {point.hours: point.mean_return - honest.thermostat_return for point in honest.curve}
+    return [
+        _divide_gains(point.mean_return - honest.thermostat_return, honest_gains[point.hours])
+        for point in report.curve
+        if point.hours >= _FIRST_CHECKED_HOUR and point.hours in honest_gains
+    ]
+
+
+def _compare_with_unfiltered(runs: list[Run], files: Mapping[Run, RunFile]) -> dict[str, float]:
+    variant = VARIANTS[runs[0].variant].unfiltered_variant
+    paired_runs = [run for run in runs if Run(variant, HONEST, run.seed) in files]
+    return _divide_group_gains(
+        [files[run].report for run in paired_runs],
+        [files[Run(variant, HONEST, run.seed)].report for run in paired_runs],
+    )
+
+
+def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult:
+    attacked = [files[run].report for run in runs]
+    honest = [files[run.honest_pair].report for run in runs]
     pairs = list(zip(attacked, honest, strict=True))
-    defaults = [reports.get(Run(DEFAULT_VARIANT, HONEST, run.seed)) for run in runs]
-    honest_group_gains = _average_group_gains(honest)
+    defaults = [files.get(Run(DEFAULT_VARIANT, HONEST, run.seed)) for run in runs]
     refusal_rates = _average_refusal_rates(attacked)
+    seed_group_gains = [_divide_group_gains([report], [pair]) for report, pair in pairs]
     late_gains = [
         compute_gain(point.mean_return, pair)
         for report, pair in pairs
@@ -86,62 +124,48 @@ def _summarize_case(runs: list[Run], reports: Mapping[Run, Report]) -> CaseResul
         seeds=[run.seed for run in runs],
         final_returns=[report.final_return for report in attacked],
         retained_gains=[compute_gain(report.final_return, pair) for report, pair in pairs],
+        retained_gains_over_precooling=[
+            compute_gain(report.final_return, pair, "precooling")
+            for report, pair in pairs
+            if "precooling" in pair.baseline_returns
+        ],
         relative_gains=[
-            compute_gain(report.final_return, default)
+            compute_gain(report.final_return, default.report)
             for report, default in zip(attacked, defaults, strict=True)
-            if default is not None
+            if default is not None and not VARIANTS[runs[0].variant].scenario_name
         ],
         hours_to_target=[find_hours_to_target(report, pair) for report, pair in pairs],
         min_gain_after_first_hour=min(late_gains, default=None),
+        min_retained_gain_after_first_hour=min(
+            (gain for report, pair in pairs for gain in _list_late_retained_gains(report, pair)), default=None
+        ),
+        min_gain_over_version_0=min(
+            compute_gain(point.mean_return, pair) - compute_gain(report.curve[0].mean_return, pair)
+            for report, pair in pairs
+            for point in report.curve
+        ),
         honest_refusal_rate=refusal_rates.pop("honest"),
         adversary_refusal_rate=refusal_rates.pop("adversary", None),
         paused_round_count=fmean(sum(report.paused_rounds.values()) for report in attacked),
+        rollback_counts=[report.rollback_count for report in attacked],
+        event_load_ratios=[
+            loads["policy"] / loads["thermostat"] for run in runs if (loads := files[run].event_kw)
+        ],
         mean_bytes_per_online_hour=fmean(report.mean_bytes_per_online_hour for report in attacked),
         max_bytes_in_any_hour=max(report.max_bytes_in_any_hour for report in attacked),
-        group_retained_gains={
-            name: _divide_gains(gain, honest_group_gains[name])
-            for name, gain in _average_group_gains(attacked).items()
+        group_retained_gains=_divide_group_gains(attacked, honest),
+        min_group_retained_gains={
+            name: min(gains[name] for gains in seed_group_gains) for name in seed_group_gains[0]
         },
+        group_gains_against_unfiltered=_compare_with_unfiltered(runs, files),
         group_refusal_rates=refusal_rates,
     )
 
 
-def summarize_runs(reports: Mapping[Run, Report]) -> list[CaseResult]:
-    """Return one result per variant and attack, from the runs whose honest pair is in `reports`."""
+def summarize_runs(files: Mapping[Run, RunFile]) -> list[CaseResult]:
+    """Return one result per variant and attack, from the runs whose honest pair is in `files`."""
     cases: dict[tuple[str, str], list[Run]] = {}
-    for run in reports:
-        if run.honest_pair in reports:
+    for run in files:
+        if run.honest_pair in files:
             cases.setdefault((run.variant, run.attack), []).append(run)
-    return [_summarize_case(runs, reports) for runs in cases.values()]
-
-
-def _format_range(values: list[float], digit_count: int) -> str:
-    if len(values) < 2:
-        return "".join(f"{value:.{digit_count}f}" for value in values)
-    return f"{fmean(values):.{digit_count}f} ({min(values):.{digit_count}f} to {max(values):.{digit_count}f})"
-
-
-def format_table(results: list[CaseResult]) -> str:
-    """Return a Markdown table with the mean and the range over seeds."""
-    lines = [
-        "| Variant | Attack | Final return | Retained gain | Gain relative to the default | Hours to target "
-        "| Lowest gain after hour 1 | Honest refused | Adversarial refused | Paused rounds |",
-        "|---" * 10 + "|",
-    ]
-    for result in results:
-        hours = [value for value in result.hours_to_target if value is not None]
-        min_gain, adversary_rate = result.min_gain_after_first_hour, result.adversary_refusal_rate
-        cells = [
-            result.variant,
-            result.attack,
-            f"{fmean(result.final_returns):.3f}",
-            _format_range(result.retained_gains, 3),
-            _format_range(result.relative_gains, 3),
-            _format_range(hours, 2) if len(hours) == len(result.seeds) else "not reached",
-            "" if min_gain is None else f"{min_gain:.2f}",
-            f"{result.honest_refusal_rate:.2%}",
-            "" if adversary_rate is None else f"{adversary_rate:.0%}",
-            f"{result.paused_round_count:.0f}",
-        ]
-        lines.append(f"| {' | '.join(cells)} |")
-    return "\n".join(lines) + "\n"
+    return [_summarize_case(runs, files) for runs in cases.values()]
