@@ -6,7 +6,14 @@ from dataclasses import dataclass, field
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update
-from fleetgrad.protocol.messages import LATEST_VERSION, MAX_PARTS_PER_REQUEST, Fetch, Request, UpdatePart
+from fleetgrad.protocol.messages import (
+    LATEST_VERSION,
+    MAX_PARTS_PER_REQUEST,
+    DeviceSettings,
+    Fetch,
+    Request,
+    UpdatePart,
+)
 
 
 @dataclass(frozen=True)
@@ -15,6 +22,10 @@ class Policy:
     coefficients: Coefficients
     min_valid_version: int = 0
     """Earlier versions may have been rolled back, and must no longer act."""
+    settings: DeviceSettings | None = None
+    """The job's exploration and reward as of this version. If None, the provisioned ones apply."""
+    may_act: bool = True
+    """False in the control group of a staged rollout: the device keeps its schedule, and still trains."""
 
 
 @dataclass

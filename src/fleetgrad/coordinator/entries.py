@@ -7,6 +7,7 @@ import msgspec
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.errors import FleetgradError
 from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.protocol.messages import DeviceSettings
 
 ENTRY_FORMAT_VERSION = 1
 HASH_SIZE = 32
@@ -30,6 +31,9 @@ class Genesis(_Record, frozen=True, tag="genesis"):
     config: CoordinatorConfig
     first_window_rounds: int = 0
     """If 0, the first window has the usual length."""
+    job_inputs: bytes = b""
+    """An encoded `job.JobInputs`. Empty before release 0.5.0. This entry never passes through etcd."""
+    device_settings: DeviceSettings | None = None
 
 
 class Step(_Record, frozen=True):
@@ -98,7 +102,42 @@ class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
     config: CoordinatorConfig
 
 
-EntryBody = Genesis | Round | Enrolment | Revocation | OperatorPause | Rollback | Reconfiguration
+class JobPart(_Record, frozen=True, tag="job_part"):
+    """A slice of job inputs that exceed one entry. It has no effect until a `JobUpdate` lists it."""
+
+    data: bytes
+
+
+class JobUpdate(_Record, frozen=True, tag="job_update"):
+    """Replaces the job. The policy specification and the coordinator settings stay."""
+
+    job_json: bytes
+    part_indexes: list[int]
+    last_part: bytes
+    """The encoded `job.JobInputs` are the `JobPart` entries at `part_indexes`, followed by this."""
+    job_digest: bytes
+    device_settings: DeviceSettings
+    requires_device_settings: bool
+    """True if `device_settings` differ from those of the genesis job, with which devices are provisioned."""
+    step: Step | None
+    """The same weights as a new version, if the update makes all earlier gradients stale."""
+    changes: list[str]
+    reason: str
+    is_migration: bool
+    """True if a replica committed the input files of a job from before release 0.5.0."""
+
+
+EntryBody = (
+    Genesis
+    | Round
+    | Enrolment
+    | Revocation
+    | OperatorPause
+    | Rollback
+    | Reconfiguration
+    | JobPart
+    | JobUpdate
+)
 
 
 class Entry(_Record, frozen=True):
@@ -112,7 +151,7 @@ class Entry(_Record, frozen=True):
 
     @property
     def step(self) -> Step | None:
-        return self.body.step if isinstance(self.body, Round | Rollback) else None
+        return self.body.step if isinstance(self.body, Round | Rollback | JobUpdate) else None
 
 
 _DECODER = msgspec.msgpack.Decoder(Entry)
@@ -131,6 +170,10 @@ def decode_entry(data: bytes) -> Entry:
         return _DECODER.decode(memoryview(data)[1:])
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ChainError(f"entry is corrupt: {error}") from error
+
+
+def hash_job(job_json: bytes, job_inputs: bytes) -> bytes:
+    return hash_entry(hash_entry(job_json) + job_inputs)
 
 
 def hash_entry(data: bytes) -> bytes:

@@ -3,6 +3,7 @@
 import msgspec
 
 from fleetgrad.config.fedpg_br import check_cluster_algorithm
+from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Genesis
@@ -40,5 +41,5 @@ def read_job(committed: CommittedState) -> JobConfig:
     """Return the job of a log, with its current coordinator settings."""
     genesis = next(committed.iterate_entries(1, 1)).body
     assert isinstance(genesis, Genesis)
-    job = msgspec.json.decode(genesis.job_json, type=JobConfig)
+    job = migrate_job(msgspec.json.decode(genesis.job_json))
     return msgspec.structs.replace(job, coordinator=committed.state.config)

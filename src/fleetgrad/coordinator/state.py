@@ -13,17 +13,19 @@ from fleetgrad.coordinator.entries import (
     Entry,
     EntryBody,
     Genesis,
+    JobUpdate,
     OperatorPause,
     Reconfiguration,
     Rollback,
     Round,
     Step,
     encode_entry,
+    hash_job,
 )
 from fleetgrad.coordinator.slots import SlotSpan, Window
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.protocol.messages import get_active_block
+from fleetgrad.protocol.messages import DeviceSettings, get_active_block
 
 
 class State(msgspec.Struct, frozen=True):
@@ -50,6 +52,12 @@ class State(msgspec.Struct, frozen=True):
     pause_reason: str = ""
     """Why the last round committed no version."""
     operator_pause_reason: str = ""
+    job_index: int = 0
+    """The entry that holds the job. 0 while a job from before release 0.5.0 still depends on input files."""
+    job_digest: bytes = b""
+    device_settings: DeviceSettings | None = None
+    requires_device_settings: bool = False
+    """True if a gradient counts only from a device that has received `device_settings`."""
 
     @property
     def window(self) -> Window:
@@ -124,6 +132,18 @@ def _apply_round(state: State, body: Round, unix_time: float) -> State:
     )
 
 
+def _apply_job_update(state: State, body: JobUpdate) -> State:
+    if body.step is not None:
+        state = _apply_step(state, body.step, min_base_version=body.step.version)
+    return replace(
+        state,
+        job_index=state.head_index,
+        job_digest=body.job_digest,
+        device_settings=body.device_settings,
+        requires_device_settings=body.requires_device_settings,
+    )
+
+
 def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
     """Return the state after `entry`. Raises ChainError if `entry` is not a valid successor."""
     body = entry.body
@@ -143,6 +163,9 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             policy_digest=Coefficients(body.spec.block_size).digest,
             round_unix_time=entry.unix_time,
             next_close_seconds=body.config.round_seconds,
+            job_index=entry.index if body.job_inputs else 0,
+            job_digest=hash_job(body.job_json, body.job_inputs) if body.job_inputs else b"",
+            device_settings=body.device_settings,
         )
     if state is None or isinstance(body, Genesis):
         raise ChainError(
@@ -154,6 +177,8 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             return _apply_round(state, body, entry.unix_time)
         case Rollback():
             return _apply_step(state, body.step, min_base_version=body.step.version)
+        case JobUpdate():
+            return _apply_job_update(state, body)
         case OperatorPause():
             return replace(state, operator_pause_reason=body.reason)
         case Reconfiguration():

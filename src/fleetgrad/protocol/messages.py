@@ -55,6 +55,33 @@ class RefusalReason(IntEnum):
     REVOKED = 8
 
 
+class DeviceFault(IntEnum):
+    """Why a device withholds its gradients."""
+
+    NONE = 0
+    OTHER = 1
+    """Also stands for any value that this release does not know."""
+    INVALID_SENSOR = 2
+    """A reading is not finite, or is outside its physical range."""
+    STUCK_SENSOR = 3
+    STUCK_ACTUATOR = 4
+    IMPLAUSIBLE_MODEL = 5
+    """No plausible model of the building fits the device's log."""
+
+
+@dataclass(frozen=True, slots=True)
+class DeviceSettings:
+    """The part of the job that a device applies when it computes a gradient. Values are float32."""
+
+    action_std: float
+    reward_weights: tuple[float, ...] = ()
+    """The building task's `[environment.reward]` values, in the order of `RewardConfig`. Otherwise empty."""
+
+    def encode_values(self) -> bytes:
+        values = (self.action_std, *self.reward_weights)
+        return struct.pack(f"<B{len(values)}f", len(values), *values)
+
+
 @dataclass(slots=True)
 class Submission:
     sequence: int

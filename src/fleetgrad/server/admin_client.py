@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from fleetgrad.agent.identity import ReplicaAddress
+from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device
@@ -102,7 +103,8 @@ class AdminClient:
 
     def get_job(self) -> Job:
         """Return the job, with its current coordinator settings, and its policy specification."""
-        return self.send_request(api.GetJob(), Job)
+        table, spec = self.send_request(api.GetJob(), tuple[dict[str, Any], PolicySpec])
+        return Job(migrate_job(table), spec)  # during a rolling upgrade, an earlier release can answer
 
     def get_server_key(self, includes_private_key: bool = False) -> documents.ServerKey:
         return self.send_request(api.GetServerKey(includes_private_key), documents.ServerKey)

@@ -12,6 +12,7 @@ import msgspec
 from nacl.public import PrivateKey
 
 from fleetgrad.config.files import convert_table, read_toml
+from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import (
     AdministratorConfig,
     AgentEndpoint,
@@ -77,9 +78,8 @@ def check_existing_cluster(
             raise InputError(f"{name}={value}, but the cluster in {layout.directory} has {existing_value}")
     if job is None:
         return
-    # Decoding gives the keys that an earlier release did not write their defaults.
     try:
-        existing_job = msgspec.json.decode(layout.job_path.read_bytes(), type=JobConfig)
+        existing_job = migrate_job(msgspec.json.decode(layout.job_path.read_bytes()))
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(f"{layout.job_path}: {error}") from error
     tables, existing_tables = (msgspec.json.decode(_encode_job(j)) for j in (job, existing_job))

@@ -1,0 +1,28 @@
+"""Reading a job that any release has stored. A user's scenario is read strictly instead."""
+
+from typing import Any
+
+import msgspec
+from msgspec import inspect
+
+from fleetgrad.config.scenario import JobConfig
+
+RENAMED_LEARNING_KEYS: dict[str, str] = {}
+"""Former name to current name, for `[learning]` settings whose stored value keeps its meaning."""
+
+
+def _drop_unknown_keys(value: Any, schema: inspect.Type) -> Any:
+    for option in schema.types if isinstance(schema, inspect.UnionType) else [schema]:
+        if isinstance(option, inspect.StructType) and isinstance(value, dict):
+            fields = [field for field in option.fields if field.name in value]
+            return {field.name: _drop_unknown_keys(value[field.name], field.type) for field in fields}
+    return value
+
+
+def migrate_job(table: dict[str, Any]) -> JobConfig:
+    """Convert a stored job. Settings that no longer exist are dropped, and new ones get their defaults."""
+    learning = {
+        RENAMED_LEARNING_KEYS.get(key, key): value for key, value in table.get("learning", {}).items()
+    }
+    known_table = _drop_unknown_keys(table | {"learning": learning}, inspect.type_info(JobConfig))
+    return msgspec.convert(known_table, JobConfig)

@@ -1,0 +1,21 @@
+from datetime import date
+
+from fleetgrad.config import migration
+from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
+from fleetgrad.config.learning import LearningConfig
+from fleetgrad.config.scenario import JobConfig
+
+
+def test_removed_settings_are_dropped_and_renamed_ones_keep_their_value(monkeypatch):
+    monkeypatch.setitem(migration.RENAMED_LEARNING_KEYS, "former_discount", "discount")
+    calendar = {"time_zone": "UTC", "first_day": "2026-07-01", "last_day": "2026-07-10", "removed": 1}
+    table = {"environment": {"calendar": calendar}, "learning": {"removed": True, "former_discount": 0.5}}
+    expected_calendar = CalendarConfig("UTC", date(2026, 7, 1), date(2026, 7, 10))
+    assert migration.migrate_job(table) == JobConfig(
+        environment=EnvironmentConfig(calendar=expected_calendar), learning=LearningConfig(discount=0.5)
+    )
+
+
+def test_options_of_an_environment_are_kept():
+    job = migration.migrate_job({"environment": {"name": "Pendulum-v1", "options": {"g": 9.0}}})
+    assert job.environment.options == {"g": 9.0}
