@@ -33,11 +33,14 @@ from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.server.gateway.peer_api import CandidateQuery
 from fleetgrad.server.learner.candidates import MAX_WAIT_SECONDS, fetch_candidates
 
-DEVICE_KEY = bytes(range(32))
 ONLINE_COUNT = 1000
 ONLINE_RATE = 50
 ARRIVAL_SECONDS = 0.5
 IDLE_SECONDS = 2.0
+
+
+def create_device_key(index: int) -> bytes:
+    return (index << 8).to_bytes(32, "little")  # X25519 ignores the lowest bits
 
 
 class Fleet:
@@ -45,7 +48,8 @@ class Fleet:
 
     def __init__(self, client: AdminClient, address: tuple[str, int]) -> None:
         self._fingerprint = client.get_job()[1].fingerprint
-        self._keys = SessionKeys.derive_for_agent(DEVICE_KEY, client.get_server_key().public_key)
+        server_key, indexes = client.get_server_key().public_key, range(client.get_status().enrolled_count)
+        self._keys = [SessionKeys.derive_for_agent(create_device_key(index), server_key) for index in indexes]
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 20)
         self._socket.connect(address)
@@ -64,7 +68,7 @@ class Fleet:
         self._agent_indexes[nonce] = index
         self.start_times.setdefault(index, time.monotonic())
         self._socket.send(
-            self._keys.seal_request(compute_agent_id(str(index)), nonce, encode_request(request))
+            self._keys[index].seal_request(compute_agent_id(str(index)), nonce, encode_request(request))
         )
 
     def receive_reply(self) -> int | None:
@@ -74,7 +78,7 @@ class Fleet:
         except BlockingIOError:
             return None
         index = self._agent_indexes[read_request_nonce(datagram)]
-        reply = decode_reply(self._keys.open_reply(datagram))
+        reply = decode_reply(self._keys[index].open_reply(datagram))
         self._cookies[index] = reply.cookie
         if isinstance(reply, Reply):
             assert reply.part.target_version == 0
@@ -137,8 +141,8 @@ def main(agent_count: int = 19_000, busy_loop_count: int = 0) -> None:
         ProcessPoolExecutor(1, spawn_context) as executor,
     ):
         client, config = AdminClient(cluster.layout.directory), cluster.configs["replica-0"]
-        indexes, public_key = range(ONLINE_COUNT + agent_count), derive_public_key(DEVICE_KEY)
-        client.enrol_devices([Device(str(index), public_key) for index in indexes])
+        indexes = range(ONLINE_COUNT + agent_count)
+        client.enrol_devices([Device(str(i), derive_public_key(create_device_key(i))) for i in indexes])
         worker: psutil.Process = cluster.list_processes("replica-0")["gateway-0"]
         worker.cpu_affinity([worker_core])
         for _ in range(busy_loop_count):

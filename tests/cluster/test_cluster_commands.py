@@ -2,10 +2,12 @@
 
 import datetime
 import json
+import os
 import shutil
 import stat
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from cryptography import x509
@@ -15,8 +17,11 @@ from typer.testing import CliRunner
 from fleetgrad.cli.cluster import application
 from fleetgrad.config.replica import ClusterLayout, load_endpoints, load_replica_config
 from fleetgrad.errors import InputError
+from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster import addresses
+from fleetgrad.server.cluster.files import sync_replica_files
 from fleetgrad.server.cluster.launcher import find_supervisor, list_config_paths
+from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.server.cluster.tls import CERTIFICATE_FILE, load_server_private_key
 from tests.cluster.harness import read_archive
 
@@ -132,3 +137,29 @@ def test_local_ports_avoid_the_ephemeral_range(tmp_path, monkeypatch):
     range_path.write_text("10001\t63000\n")
     monkeypatch.setattr(addresses, "_EPHEMERAL_RANGE_PATH", range_path)
     assert addresses.plan_addresses()[0].agent_udp_port > 63_000
+
+
+@pytest.mark.cluster
+def test_copy_of_a_running_cluster_neither_starts_nor_reaches_the_original(tmp_path):
+    with LocalCluster(tmp_path / "original"):
+        copy = shutil.copytree(
+            tmp_path / "original", tmp_path / "copy", ignore=shutil.ignore_patterns("member", "*.partial")
+        )
+        with pytest.raises(InputError, match="stop the original first"):
+            invoke_command(copy, "up")
+        for directory in (copy, copy / "administrator"):
+            with pytest.raises(InputError, match="belongs to a copy of it or to its original"):
+                AdminClient(directory).pause_training("meant for the copy")
+        assert invoke_command(copy, "down")["stopped_replicas"] == []
+        administrator_copy = shutil.copytree(copy / "administrator", tmp_path / "administrator")
+        assert "operator" not in AdminClient(administrator_copy).get_status().pause_reason
+        assert invoke_command(tmp_path / "original", "up")["state"] == "ready"
+
+
+def test_replica_flushes_every_file_and_directory_that_its_restart_needs(layout, monkeypatch):
+    synced_paths, config_path = set(), layout.get_replica_config_path("replica-0")
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced_paths.add(Path(f"/proc/self/fd/{descriptor}").resolve())
+    )
+    sync_replica_files(load_replica_config(config_path), config_path)
+    assert synced_paths >= {*config_path.parent.rglob("*"), *config_path.parents}

@@ -167,3 +167,25 @@ def test_write_that_lost_its_index_is_reused_only_while_it_is_valid(coordinator)
 def test_count_setting_beyond_any_fleet_is_refused(coordinator, name, value):
     with pytest.raises(InputError, match=name):
         execute_write(coordinator, api.ConfigureTraining(create_write_id(coordinator), {name: str(value)}))
+
+
+def test_real_time_cluster_has_one_kind_of_device_unless_both_are_allowed():
+    coordinator = Coordinator(agent_count=1)
+
+    def enrol_device(name, **options):
+        request = api.EnrolDevices(create_write_id(coordinator), [Device(name, os.urandom(32))], **options)
+        return execute_write(coordinator, request).device_count
+
+    execute_write(coordinator, api.RevokeDevices(create_write_id(coordinator), ["device-0"], ""))
+    assert enrol_device("simulated-0") == 1
+    with pytest.raises(InputError, match="has the simulated device name='simulated-0'"):
+        enrol_device("real-0")
+    assert (enrol_device("real-0", allows_mixed_fleet=True), enrol_device("real-1")) == (1, 1)
+    with pytest.raises(InputError, match="has the real device name='real-0'"):
+        enrol_device("simulated-0")
+
+
+def test_revocation_covers_a_device_that_an_earlier_release_enrolled_with_the_same_key(coordinator):
+    coordinator.commit(Enrolment([replace(coordinator.clients[0].device, name="clone")]))
+    execute_write(coordinator, api.RevokeDevices(create_write_id(coordinator), ["device-0"], ""))
+    assert coordinator.archive.find_revoked(range(1, 14)) == {1, 13}

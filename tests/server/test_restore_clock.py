@@ -8,7 +8,7 @@ import pytest
 
 from fleetgrad.config.replica import ClusterLayout, load_replica_config
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin import backup
+from fleetgrad.server.admin import restore
 from fleetgrad.server.cluster.addresses import plan_addresses
 from fleetgrad.server.cluster.creation import create_cluster
 from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
@@ -27,8 +27,8 @@ def test_clock_before_the_creation_or_the_last_restore_is_refused(tmp_path, monk
         backup_directory.mkdir(exist_ok=True)
         for path in (config.archive_path, config.credentials_path / SERVER_KEY_FILE):
             shutil.copy(path, backup_directory)
-        monkeypatch.setattr(backup, "time", SimpleNamespace(time=lambda: unix_time))
-        return backup.restore_backup(backup_directory, tmp_path / target_name, plan_addresses()).version
+        monkeypatch.setattr(restore, "time", SimpleNamespace(time=lambda: unix_time))
+        return restore.restore_backup(backup_directory, tmp_path / target_name, plan_addresses()).version
 
     create_cluster(tmp_path / "first", JOB, plan_addresses())
     restore_time = int(time.time()) + 2 * DAY_SECONDS

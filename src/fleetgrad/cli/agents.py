@@ -18,10 +18,9 @@ from fleetgrad.cli.admin_options import (
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.tables import read_table
-from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE
-from fleetgrad.server.admin.enrolment import Provisioner, enrol_from_file, parse_public_key
+from fleetgrad.server.admin.enrolment import enrol_from_file, parse_public_key, rotate_device_key
 from fleetgrad.server.admin_client import AdminClient
 
 _RECENT_OUTCOME_COUNT = 100
@@ -35,6 +34,9 @@ LabelOption = Annotated[
 OutputOption = Annotated[
     Path | None, typer.Option(help="Generate keys, and write one provisioning file per device here.")
 ]
+# Off by default because a replaced key may have leaked. Turn it on to undo a mistaken rotation
+# (journal/keys-and-targets.md).
+ReuseKeysOption = Annotated[bool, typer.Option("--reuse-keys", help="Accept keys that a rotation replaced.")]
 
 
 @application.command("enrol")
@@ -44,13 +46,34 @@ def enrol_devices(
     replace_keys: Annotated[
         bool, typer.Option("--replace-keys", help="Rotate enrolled devices to the keys in the file.")
     ] = False,
+    reuses_keys: ReuseKeysOption = False,
+    # Off by default because the devices would follow a policy that simulated agents train. Turn it on to
+    # test real firmware among a simulated fleet (journal/keys-and-targets.md).
+    allows_simulated_devices: Annotated[
+        bool,
+        typer.Option("--allow-simulated-devices", help="Enrol although the cluster has a simulated fleet."),
+    ] = False,
+    # Off by default because a repeated enrolment would generate keys that the devices lack. Turn it on for
+    # devices that were never enrolled (journal/keys-and-targets.md).
+    has_new_devices: Annotated[
+        bool, typer.Option("--new-devices", help="Generate keys although a restore may have lost enrolments.")
+    ] = False,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Add devices and update their labels. Repeating the command changes nothing."""
     gc.disable()  # collections would double the time to read a large file, which creates no cycles
     try:
-        print_result(enrol_from_file(AdminClient(directory), file, output_directory, replace_keys), as_json)
+        report = enrol_from_file(
+            AdminClient(directory),
+            file,
+            output_directory,
+            replaces_keys=replace_keys,
+            reuses_keys=reuses_keys,
+            allows_mixed_fleet=allows_simulated_devices,
+            has_new_devices=has_new_devices,
+        )
+        print_result(report, as_json)
     finally:
         gc.enable()
 
@@ -122,7 +145,8 @@ def revoke_devices(
         raise InputError(f"no device matches {label or file}")
     revoked_count = client.revoke_devices(names, reason)
     print_result(
-        {"revoked_count": revoked_count, "already_revoked_count": len(set(names)) - revoked_count}, as_json
+        {"revoked_count": revoked_count, "already_revoked_count": max(len(set(names)) - revoked_count, 0)},
+        as_json,
     )
 
 
@@ -131,25 +155,17 @@ def rotate_key(
     name: NameArgument,
     public_key: Annotated[str | None, typer.Option(help="The new key, in hexadecimal or Base64.")] = None,
     output_directory: OutputOption = None,
+    reuses_keys: ReuseKeysOption = False,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Replace a device's key. The old key stops working at once; labels and history stay."""
     if (public_key is None) == (output_directory is None):
         raise InputError("pass exactly one of --public-key and --output-directory")
+    try:
+        key_source = output_directory or parse_public_key(public_key or "")
+    except ValueError as error:
+        raise InputError(f"--public-key={public_key!r}: {error}") from error
     client = AdminClient(directory)
-    device = client.get_device(name)
-    if device.is_revoked:
-        raise InputError(f"name={name!r} is revoked; enrol the device under a new name")
-    if output_directory is not None:
-        provisioner = Provisioner(client, output_directory)
-        if (path := provisioner.get_path(name)).exists():
-            raise InputError(f"{path} exists, and its key may be in use; choose another --output-directory")
-        [new_key] = provisioner.provision_devices([name])
-    else:
-        try:
-            new_key = parse_public_key(public_key or "")
-        except ValueError as error:
-            raise InputError(f"--public-key={public_key!r}: {error}") from error
-    client.enrol_devices([Device(name, new_key, device.labels)])
+    rotate_device_key(client, name, key_source, reuses_keys)
     print_result(client.get_device(name), as_json)

@@ -39,8 +39,34 @@ def restore_backup(
         bool,
         typer.Option("--replace-server-key", help="After a leak. Every device needs the new public key."),
     ] = False,
+    receipts_directories: Annotated[
+        list[Path] | None,
+        typer.Option("--receipts", help="An `administrator` directory that has enrolled or revoked devices."),
+    ] = None,
+    # Off by default because devices would accept both clusters. Turn it on to test a backup at addresses
+    # that no device uses (journal/keys-and-targets.md).
+    allows_running_original: Annotated[
+        bool, typer.Option("--allow-running-original", help="Test a backup while its cluster runs.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a backup. Devices keep their keys."""
-    report = backup.restore_backup(backup_directory, directory, addresses, replaces_server_key)
-    print_result({"directory": str(directory.absolute()), **msgspec.structs.asdict(report)}, as_json)
+    from fleetgrad.server.admin import restore  # imports SciPy, which a backup does not need
+
+    report = restore.restore_backup(
+        backup_directory,
+        directory,
+        addresses,
+        replaces_server_key=replaces_server_key,
+        receipts_directories=receipts_directories or (),
+        allows_running_original=allows_running_original,
+    )
+    scope = "that have no receipt among those read" if report.receipt_count else "(no receipts were found)"
+    warning = (
+        f"enrolments, key rotations and revocations after {report.backup_time} {scope} are undone; "
+        "restore again with --receipts for each `administrator` directory that made them, or repeat them"
+    )
+    print_result(
+        {"directory": str(directory.absolute()), **msgspec.structs.asdict(report), "warning": warning},
+        as_json,
+    )

@@ -90,8 +90,6 @@ def start_cluster(
     """Start all replicas on this machine in the background, creating the cluster if needed."""
     import asyncio
 
-    import psutil
-
     from fleetgrad.config.scenario import load_scenario
     from fleetgrad.server.cluster import launcher
     from fleetgrad.server.cluster.creation import check_existing_cluster, create_cluster
@@ -103,22 +101,13 @@ def start_cluster(
         check_existing_cluster(layout, job if scenario or overrides else None, replicas, gateway_workers)
     else:
         create_cluster(directory, job, plan_addresses(None, replicas, None, gateway_workers))
-    config_paths = launcher.list_config_paths(layout).values()
-    configs = [load_replica_config(path) for path in config_paths]
-    for config in configs:
+    for config in map(load_replica_config, launcher.list_config_paths(layout).values()):
         if config.listen_host in ("0.0.0.0", "::"):
             raise InputError(
                 f"{config.name} has host={config.address.host}; run `fleetgrad replica --config` on that host"
             )
     asyncio.run(find_etcd_binary())
-    supervisors = {
-        path: launcher.start_supervisor(path) for path in config_paths if not launcher.find_supervisor(path)
-    }
-    try:
-        asyncio.run(launcher.wait_until_ready(configs, supervisors, timeout_seconds))
-    except BaseException:
-        launcher.stop_supervisors([psutil.Process(s.pid) for s in supervisors.values() if s.poll() is None])
-        raise
+    launcher.start_cluster(layout, timeout_seconds)
     print_result({"state": "ready", **_describe_cluster(layout)}, as_json)
 
 

@@ -13,23 +13,6 @@ from fleetgrad.errors import InputError
 application = create_application()
 
 
-def _check_no_real_devices(directory: Path) -> None:
-    """Only a cluster that runs in real time can be in production."""
-    from fleetgrad.server.admin_client import AdminClient
-    from fleetgrad.simulation.shard import is_member_name
-
-    client = AdminClient(directory)
-    if client.get_job().config.coordinator.time_scale != 1:
-        return
-    for device in client.iterate_devices({}):
-        if not (device.is_revoked or is_member_name(device.name)):
-            raise InputError(
-                f"the cluster in directory={directory} has the real device name={device.name!r}, whose "
-                "policy the simulated agents and adversaries would train; choose another --directory, "
-                "or pass --allow-real-devices"
-            )
-
-
 @application.command()
 def run_fleet(
     scenario_path: runs.ScenarioArgument,
@@ -60,8 +43,6 @@ def run_fleet(
         raise InputError(f"--shard-index {shard_index} is not below --shard-count {shard_count}")
     options = {"fleet.attack": attack, "seed": seed, "hours": hours}
     scenario = runs.load_scenario_with_options(scenario_path, overrides, options)
-    if not allows_real_devices:
-        _check_no_real_devices(directory)
     with runs.show_progress(scenario) as report_progress:
         result = run_live_fleet(
             scenario,
@@ -70,6 +51,7 @@ def run_fleet(
             machine_index=shard_index,
             machine_count=shard_count,
             history_directory=history,
+            allows_real_devices=allows_real_devices,
             report_progress=report_progress,
         )
     runs.print_run_result(result, output_directory, as_json)

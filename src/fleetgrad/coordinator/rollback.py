@@ -4,6 +4,8 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Rollback, Step
 from fleetgrad.policy.update_codec import encode_update
 
+RESTORE_REASON = "restore from backup"
+
 
 def create_rollback(
     committed: CommittedState, source_version: int, reason: str, min_version: int = 0
@@ -21,4 +23,4 @@ def create_restore(committed: CommittedState, unix_time: float) -> Rollback:
     Version numbers jump to the Unix time in milliseconds. A round lasts longer than a millisecond, so no
     earlier epoch, even one restored from the same backup, can have reached that number.
     """
-    return create_rollback(committed, committed.state.version, "restore from backup", int(unix_time * 1000))
+    return create_rollback(committed, committed.state.version, RESTORE_REASON, int(unix_time * 1000))

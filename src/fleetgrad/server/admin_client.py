@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -12,15 +13,16 @@ from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, decode_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.api import UnavailableError
-from fleetgrad.server.admin.devices import index_devices
+from fleetgrad.server.admin.devices import check_concurrent_enrolments, index_devices, is_simulated_name
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
+from fleetgrad.server.admin.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
 from fleetgrad.server.admin.transport import AdminTransport
 
 __all__ = ["AdminClient", "Job", "Policy", "UnavailableError"]
@@ -68,6 +70,8 @@ class AdminClient:
         With `replica_name`, the client uses only that replica.
         """
         config = load_administrator_config(Path(directory))
+        self.credentials_path = config.credentials_path
+        self.receipts_directory = config.credentials_path.with_name(RECEIPTS_DIRECTORY)
         self.replicas = [replica for replica in config.replicas if replica_name in (None, replica.name)]
         if not self.replicas:
             raise InputError(f"replica_name={replica_name!r} is not a replica of {directory}")
@@ -173,27 +177,53 @@ class AdminClient:
         """Return the device's decided submissions, highest sequence first."""
         return self.send_request(api.ListOutcomes(name, max_count), list[documents.OutcomeRecord])
 
-    def enrol_devices(self, devices: Iterable[Device]) -> int:
+    def enrol_devices(
+        self,
+        devices: Iterable[Device],
+        *,
+        read_index: int | None = None,
+        allows_mixed_fleet: bool = False,
+        reuses_keys: bool = False,
+    ) -> int:
         """Add devices or replace their keys and labels. Return how many were new or different.
 
         All of `devices` are validated before the first write. After an interruption, repeat the call.
+        `api.EnrolDevices` describes the switches.
+
+        Args:
+            read_index: The head from before the reads on which `devices` depend. The call fails instead of
+                undoing a later change to one of them. The default is the current head.
         """
-        changed_count, head_index = 0, None
-        for batch in _split_into_requests(index_devices(devices).values()):
+        unsent_devices = {device.name: device for device in index_devices(devices).values()}
+        server_public_key = self.get_server_key().public_key
+        changed_count, read_index = 0, read_index or self.get_head_index()
+        for batch in _split_into_requests(list(unsent_devices.values())):
+            write_id = self._create_write_id(read_index)
             result = self.send_request(
-                api.EnrolDevices(self._create_write_id(head_index), batch), WriteResult
+                api.EnrolDevices(write_id, batch, allows_mixed_fleet, reuses_keys), WriteResult
             )
-            changed_count, head_index = changed_count + result.device_count, result.head_index
+            if real_devices := [device for device in batch if not is_simulated_name(device.name)]:
+                receipt = Receipt(result.version, result.head_index, enrolled_devices=real_devices)
+                write_receipt(self.receipts_directory, server_public_key, receipt)
+            for device in batch:
+                del unsent_devices[device.name]
+            if unsent_devices:  # The replica has compared the concurrent entries with this batch only.
+                pages = self.iterate_entry_pages(
+                    read_index + 1, result.head_index - bool(result.device_count)
+                )
+                check_concurrent_enrolments(map(decode_entry, chain.from_iterable(pages)), unsent_devices)
+            changed_count, read_index = changed_count + result.device_count, result.head_index
         return changed_count
 
     def revoke_devices(self, names: Iterable[str], reason: str = "") -> int:
         """Revoke devices permanently, with their pending submissions. Return how many are newly revoked."""
-        return sum(
-            self.send_request(
-                api.RevokeDevices(self._create_write_id(), batch, reason), WriteResult
-            ).device_count
-            for batch in _split_into_requests(names)
-        )
+        server_public_key, revoked_count = self.get_server_key().public_key, 0
+        for batch in _split_into_requests(names):
+            result = self.send_request(api.RevokeDevices(self._create_write_id(), batch, reason), WriteResult)
+            receipt = Receipt(result.version, result.head_index, revoked_names=batch, reason=reason)
+            write_receipt(self.receipts_directory, server_public_key, receipt)
+            revoked_count += result.device_count
+        return revoked_count
 
     def pause_training(self, reason: str) -> WriteResult:
         if not reason.strip():

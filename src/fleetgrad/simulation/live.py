@@ -16,6 +16,7 @@ from fleetgrad.coordinator.entries import Round, decode_entry
 from fleetgrad.coordinator.state import choose_window_rounds
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
+from fleetgrad.server.admin.devices import create_mixed_fleet_error, is_simulated_name
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.live_worker import LiveWorker
@@ -30,6 +31,14 @@ _CPU_SECONDS_PER_EPISODE = 0.001
 _COMPUTE_SECONDS = 0.4
 _POLL_INTERVAL_SECONDS = 0.5
 _MIN_EVALUATION_INTERVAL_SECONDS = 5.0
+
+
+def _check_no_real_devices(client: AdminClient) -> None:
+    """Fail before the workers start. The cluster refuses the enrolment too, unless it runs release 0.4.0."""
+    if client.get_job().config.coordinator.time_scale == 1:
+        for device in client.iterate_devices({}):
+            if not (device.is_revoked or is_simulated_name(device.name)):
+                raise create_mixed_fleet_error(device.name)
 
 
 def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
@@ -109,12 +118,15 @@ def run_live_fleet(
     machine_index: int = 0,
     machine_count: int = 1,
     history_directory: Path | None = None,
+    allows_real_devices: bool = False,
     trainer_type: type[Trainer] = Trainer,
     report_progress: ProgressCallback = lambda _: None,
 ) -> RunResult:
     """Enrol and run the members whose index is `machine_index` modulo `machine_count`."""
     wall_start_time = time.monotonic()
     client = AdminClient(cluster_directory)
+    if not allows_real_devices:
+        _check_no_real_devices(client)
     trainer = _adopt_cluster_job(scenario, client)
     scenario, basis = trainer.scenario, trainer.basis
     provisioning = create_provisioning(scenario, client)
@@ -126,7 +138,9 @@ def run_live_fleet(
     ]
     with WorkerPool(LiveWorker, argument_lists) as pool:
         labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
-        client.enrol_devices(provisioning.create_devices(member_indexes, labels))
+        client.enrol_devices(
+            provisioning.create_devices(member_indexes, labels), allows_mixed_fleet=allows_real_devices
+        )
         recorder = RunRecorder(scenario, trainer.task, basis.spec)
         pool.wait_until_started()
         first_index = client.get_head_index() + 1

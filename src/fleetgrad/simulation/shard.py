@@ -22,6 +22,7 @@ from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import Outcome, Refusal, Reply, Request, Submission
+from fleetgrad.server.admin.devices import SIMULATED_NAME_PREFIX
 from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
 from fleetgrad.simulation.links import DelaySampler, create_link_model, sample_no_delay
@@ -29,16 +30,10 @@ from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
 from fleetgrad.simulation.streams import create_member_random
 
 _SLOW_LINK_SECONDS = 200.0
-_NAME_PREFIX = "simulated-"
 
 
 def format_member_name(member_index: int) -> str:
-    return f"{_NAME_PREFIX}{member_index}"
-
-
-def is_member_name(name: str) -> bool:
-    index = name.removeprefix(_NAME_PREFIX)
-    return index.isdecimal() and name == format_member_name(int(index))
+    return f"{SIMULATED_NAME_PREFIX}{member_index}"
 
 
 @dataclass(frozen=True)
@@ -215,7 +210,7 @@ class Shard(AgentListener):
 
     def record_outcome(self, name: str, submission: Submission, outcome: Outcome, now: float) -> None:
         self._listener.record_outcome(name, submission, outcome, now)
-        for group in self._members[int(name.removeprefix(_NAME_PREFIX))].groups:
+        for group in self._members[int(name.removeprefix(SIMULATED_NAME_PREFIX))].groups:
             self._statistics.outcome_counts[group, outcome.code.name.lower()] += 1
 
     def _schedule(

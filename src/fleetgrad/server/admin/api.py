@@ -102,9 +102,15 @@ class WriteId(msgspec.Struct, frozen=True):
     """An index that was committed before the first attempt. Later entries are searched for `commit_id`."""
 
 
-class EnrolDevices(_Request):
+class EnrolDevices(_Request, omit_defaults=True):
+    """Fails if an entry after `write_id.after_index` gave one of the devices another key or other labels."""
+
     write_id: WriteId
     devices: list[Device]
+    allows_mixed_fleet: bool = False
+    """Lets a real-time cluster have both simulated and real devices."""
+    reuses_keys: bool = False
+    """Accepts a key that a rotation replaced. A revoked device's key is never accepted."""
 
 
 class RevokeDevices(_Request):

@@ -1,34 +1,35 @@
-"""Online, incremental backups, and restoring a cluster from one.
+"""Online, incremental backups.
 
 A backup is a directory with an archive and the server key. The archive starts as a verified copy of a
 replica's file, and is then extended by applying the log, so an interrupted run never leaves an invalid one.
 """
 
 import contextlib
-import shutil
 import sqlite3
-import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from fleetgrad.config.replica import ReplicaAddress
 from fleetgrad.coordinator.entries import hash_entry
-from fleetgrad.coordinator.rollback import create_restore
-from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 from fleetgrad.server.cluster.archive_checks import receive_archive_file, remove_database, verify_archive
-from fleetgrad.server.cluster.files import try_lock_directory, write_file_durably
-from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
+from fleetgrad.server.cluster.files import (
+    create_directory_durably,
+    get_staging_path,
+    try_lock_directory,
+    write_file_durably,
+)
+from fleetgrad.server.cluster.tls import REPLICA_AUTHORITY_FILE, SERVER_KEY_FILE
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
-from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 ARCHIVE_FILE = "archive.sqlite"
+SOURCE_FILE = "source.json"
 VERIFICATION_FILE = "verified"
 """Empty. Its modification time is that of the archive's last complete verification."""
 
@@ -46,14 +47,16 @@ class BackupReport(msgspec.Struct, frozen=True):
     size_bytes: int
 
 
-class RestoreReport(msgspec.Struct, frozen=True):
-    backup_version: int
-    version: int
-    """Has the weights of `backup_version`, and a number that the lost cluster cannot have used."""
+class BackupSource(msgspec.Struct, frozen=True):
+    """The cluster of the backup's last run."""
+
+    replicas: list[ReplicaAddress]
+    replica_authority_pem: str
+    receipts_directory: str
 
 
 @contextlib.contextmanager
-def _report_file_errors(backup_directory: Path) -> Iterator[None]:
+def report_file_errors(backup_directory: Path) -> Iterator[None]:
     try:
         with detect_damage():
             yield
@@ -62,7 +65,7 @@ def _report_file_errors(backup_directory: Path) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _lock_backup(backup_directory: Path) -> Iterator[None]:
+def lock_backup(backup_directory: Path) -> Iterator[None]:
     with try_lock_directory(backup_directory) as lock:
         if lock is None:
             raise InputError(f"another command is using backup_directory={backup_directory}")
@@ -120,17 +123,18 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
     """Create a backup, or extend an existing one of the same log to the current head."""
     archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
     public_key = client.get_server_key().public_key
-    with _report_file_errors(backup_directory):
-        backup_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with _lock_backup(backup_directory):
+    with report_file_errors(backup_directory):
+        create_directory_durably(backup_directory)
+        with lock_backup(backup_directory):
             if not key_path.exists():
-                if any(backup_directory.iterdir()):
+                if set(backup_directory.iterdir()) - {get_staging_path(key_path)}:
                     raise InputError(f"{backup_directory} is neither empty nor a backup")
                 write_file_durably(key_path, client.get_server_key(includes_private_key=True).private_key)
-            if derive_public_key(_read_server_key(backup_directory)) != public_key:
+            if derive_public_key(read_server_key(backup_directory)) != public_key:
                 raise InputError(f"{backup_directory} is a backup of another cluster")
             is_new = not archive_path.exists()
             if is_new:
+                _write_source(client, backup_directory)
                 remove_database(archive_path)
                 _download_archive(client, archive_path)
                 (backup_directory / VERIFICATION_FILE).touch(0o600)
@@ -138,6 +142,7 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                 previous_index = 0 if is_new else archive.head_index
                 _copy_new_entries(client, archive)
                 state = archive.state
+            _write_source(client, backup_directory)
             _verify_if_due(backup_directory)
         return BackupReport(
             head_index=state.head_index,
@@ -148,7 +153,7 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
         )
 
 
-def _read_server_key(backup_directory: Path) -> bytes:
+def read_server_key(backup_directory: Path) -> bytes:
     path = backup_directory / SERVER_KEY_FILE
     private_key = path.read_bytes()
     if len(private_key) != KEY_SIZE:
@@ -156,48 +161,16 @@ def _read_server_key(backup_directory: Path) -> bytes:
     return private_key
 
 
-def _copy_archive(backup_directory: Path, path: Path) -> None:
-    """Copy the files, since SQLite cannot open a WAL database on a read-only volume."""
-    with _lock_backup(backup_directory):
-        shutil.copyfile(backup_directory / ARCHIVE_FILE, path)
-        if (wal_path := backup_directory / f"{ARCHIVE_FILE}-wal").exists():  # after a killed backup
-            shutil.copyfile(wal_path, f"{path}-wal")
+def _write_source(client: AdminClient, backup_directory: Path) -> None:
+    authority_pem = (client.credentials_path / REPLICA_AUTHORITY_FILE).read_text()
+    source = BackupSource(client.replicas, authority_pem, str(client.receipts_directory))
+    write_file_durably(backup_directory / SOURCE_FILE, msgspec.json.format(msgspec.json.encode(source)))
 
 
-def _check_clock(archive: Archive, unix_time: float) -> None:
-    """A restore takes its version number from the clock, so an early one would reuse the lost numbers.
-
-    The times of later entries are not compared: one replica's wrong clock must not prevent a restore.
-    """
-    min_unix_time = max(archive.state.version / 1000, archive.entries.read_entry(GENESIS_INDEX).unix_time)
-    if unix_time <= min_unix_time:
-        raise InputError(
-            f"this machine's clock has unix_time={unix_time:.0f}, but the cluster was created or last "
-            f"restored at unix_time={min_unix_time:.0f}; set the clock, or version numbers would be reused"
-        )
-
-
-def restore_backup(
-    backup_directory: Path,
-    cluster_directory: Path,
-    addresses: Sequence[ReplicaAddress],
-    replaces_server_key: bool = False,
-) -> RestoreReport:
-    """Write a new cluster directory that continues the backup's log. The backup is not modified."""
-    from fleetgrad.server.cluster.creation import (
-        create_cluster,  # imports SciPy, which a backup does not need
-    )
-
-    with _report_file_errors(backup_directory):
-        private_key = None if replaces_server_key else _read_server_key(backup_directory)
-        cluster_directory.absolute().parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
-            path = Path(temporary_directory) / ARCHIVE_FILE
-            _copy_archive(backup_directory, path)
-            with contextlib.closing(Archive(path)) as archive:
-                backup_version, now = archive.state.version, time.time()
-                _check_clock(archive, now)
-                archive.append_entries([create_entry(archive.state, create_restore(archive, now), now)])
-                report = RestoreReport(backup_version, archive.state.version)
-            create_cluster(cluster_directory, path, addresses, private_key)
-    return report
+def read_source(backup_directory: Path) -> BackupSource | None:
+    """Return None for a backup of a release before 0.5.0, or one assembled from a replica's files."""
+    path = backup_directory / SOURCE_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=BackupSource) if path.exists() else None
+    except ValueError as error:
+        raise InputError(f"{path}: {error}; delete it to restore without it") from error

@@ -1,12 +1,16 @@
 """The rules that enrolled devices must satisfy."""
 
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Mapping
 
-from fleetgrad.coordinator.entries import Device
+from fleetgrad.coordinator.entries import Device, Enrolment, Entry
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
 from fleetgrad.server.admin.api import MAX_LABEL_COUNT
+from fleetgrad.server.admin.documents import DeviceRecord
 
+SIMULATED_NAME_PREFIX = "simulated-"
+_SIMULATED_NAME_PATTERN = re.compile(f"{SIMULATED_NAME_PREFIX}(0|[1-9][0-9]*)")
 MAX_TEXT_LENGTH = 128
 _TEXT_RULE = f"must have 1 to {MAX_TEXT_LENGTH} printable characters, with no space at either end"
 
@@ -23,9 +27,42 @@ _SMALL_ORDER_COORDINATES = frozenset(
 """The Curve25519 points whose shared secret is zero. Listing them avoids a scalar multiplication per key."""
 
 
+def decode_coordinate(public_key: bytes) -> int:
+    """Return the number that identifies an X25519 key. Several encodings give the same one (RFC 7748)."""
+    return int.from_bytes(public_key, "little") % 2**255 % _FIELD_PRIME
+
+
 def is_usable_public_key(public_key: bytes) -> bool:
-    coordinate = int.from_bytes(public_key, "little") % 2**255 % _FIELD_PRIME
-    return len(public_key) == KEY_SIZE and coordinate not in _SMALL_ORDER_COORDINATES
+    return len(public_key) == KEY_SIZE and decode_coordinate(public_key) not in _SMALL_ORDER_COORDINATES
+
+
+def convert_record(record: DeviceRecord) -> Device:
+    return Device(record.name, bytes.fromhex(record.public_key), record.labels)
+
+
+def is_simulated_name(name: str) -> bool:
+    return _SIMULATED_NAME_PATTERN.fullmatch(name) is not None
+
+
+def create_mixed_fleet_error(enrolled_name: str) -> InputError:
+    """Explain why the enrolled device excludes devices of the other kind."""
+    if is_simulated_name(enrolled_name):
+        return InputError(
+            f"the cluster has the simulated device name={enrolled_name!r}, so real devices would follow a "
+            "policy that simulated agents train; create another cluster, or pass --allow-simulated-devices"
+        )
+    return InputError(
+        f"the cluster has the real device name={enrolled_name!r}, whose policy the simulated agents and "
+        "adversaries would train; choose another --directory, or run `fleetgrad fleet --allow-real-devices`"
+    )
+
+
+def check_concurrent_enrolments(entries: Iterable[Entry], devices_by_name: Mapping[str, Device]) -> None:
+    """Raises InputError if a write of the devices would undo one of `entries`."""
+    for entry in entries:
+        for device in entry.body.devices if isinstance(entry.body, Enrolment) else ():
+            if devices_by_name.get(device.name, device) != device:
+                raise InputError(f"name={device.name!r} was changed concurrently, at index={entry.index}")
 
 
 def _is_valid_text(text: str) -> bool:
@@ -53,6 +90,7 @@ def create_collision_error(name: str, other_name: str) -> InputError:
 def index_devices(devices: Iterable[Device]) -> dict[int, Device]:
     """Validate `devices` and return them by agent ID. Exact repetitions are dropped."""
     devices_by_id: dict[int, Device] = {}
+    names_by_key: dict[int, str] = {}
     for device in devices:
         try:
             validate_name_and_labels(device.name, device.labels)
@@ -65,4 +103,7 @@ def index_devices(devices: Iterable[Device]) -> dict[int, Device]:
             raise create_collision_error(device.name, first_device.name)
         if first_device != device:
             raise InputError(f"name={device.name!r} is listed twice, with different keys or labels")
+        first_name = names_by_key.setdefault(decode_coordinate(device.public_key), device.name)
+        if first_name != device.name:
+            raise InputError(f"the public_key of name={device.name!r} is also the key of {first_name!r}")
     return devices_by_id

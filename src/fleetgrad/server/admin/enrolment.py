@@ -1,28 +1,23 @@
-"""Enrolling devices from a CSV file, and writing the provisioning files of generated keys."""
+"""Enrolling devices from a CSV file, and replacing a device's key."""
 
 import base64
 import contextlib
-import os
 import re
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from pathlib import Path
-from urllib.parse import quote
 
 import msgspec
 
-from fleetgrad.agent.identity import Identity, read_identity, write_identity
 from fleetgrad.config.tables import Table, read_table
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id, derive_public_key
-from fleetgrad.server.admin.devices import is_usable_public_key, validate_name_and_labels
+from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
+from fleetgrad.server.admin.devices import convert_record, is_usable_public_key, validate_name_and_labels
+from fleetgrad.server.admin.provisioning import open_provisioner
 from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
 _PUBLIC_KEY_COLUMN_PATTERN = re.compile("pub(lic)?_?key")
 _TOTAL_ROW_PATTERN = re.compile(r"(.* )?(sub-?)?totals?([ :][\d :(),.]*)?|sum:?", re.IGNORECASE)
-_WRITER_THREAD_COUNT = 8
 _MAX_UNSORTED_DEVICE_COUNT = 100_000
 """Above this, devices are enrolled in agent ID order, so that each entry rewrites few pages of the archive's
 index instead of all of them (journal/admin-writes.md). Below it, they keep the order of the file."""
@@ -47,42 +42,6 @@ def parse_public_key(text: str) -> bytes:
     if not is_usable_public_key(key):
         raise ValueError("expected a usable X25519 public key, as 64 hexadecimal or 44 Base64 characters")
     return key
-
-
-class Provisioner:
-    """Writes `<name>.json` with mode 0600. An existing file is reused, so a repeated run loses no key."""
-
-    def __init__(self, client: AdminClient, output_directory: Path) -> None:
-        self._output_directory = output_directory
-        replicas = client.list_agent_addresses()
-        self._template = Identity(
-            "", b"", client.get_server_key().public_key, replicas, client.get_job().spec
-        )
-
-    def get_path(self, name: str) -> Path:
-        return self._output_directory / f"{quote(name, safe='')}.json"
-
-    def _provision_device(self, name: str) -> bytes:
-        path = self.get_path(name)
-        if not path.exists():
-            identity = replace(self._template, name=name, private_key=os.urandom(KEY_SIZE))
-            write_identity(path, identity)
-            return derive_public_key(identity.private_key)
-        identity = read_identity(path)
-        if identity != replace(self._template, name=name, private_key=identity.private_key):
-            raise InputError(f"{path} is for another device or cluster; choose another output directory")
-        return derive_public_key(identity.private_key)
-
-    def provision_devices(self, names: list[str]) -> list[bytes]:
-        """Return each device's public key once its file is on disk. Threads overlap the syncs."""
-        if len({name.casefold() for name in names}) < len(names):
-            raise InputError("two names differ only in letter case, so their files could replace each other")
-        try:
-            self._output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
-                return list(executor.map(self._provision_device, names))
-        except OSError as error:
-            raise InputError(f"cannot write to output_directory={self._output_directory}: {error}") from error
 
 
 def _get_label_columns(table: Table) -> dict[str, list[str]]:
@@ -124,11 +83,19 @@ def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
 
 
 def enrol_from_file(
-    client: AdminClient, path: Path, output_directory: Path | None, replaces_keys: bool
+    client: AdminClient,
+    path: Path,
+    output_directory: Path | None,
+    *,
+    replaces_keys: bool = False,
+    reuses_keys: bool = False,
+    allows_mixed_fleet: bool = False,
+    has_new_devices: bool = False,
 ) -> EnrolmentReport:
     """Check the whole file, then write any provisioning files, and only then commit."""
     table = read_table(path, ["name"])
     rows, label_columns = _read_rows(table), _get_label_columns(table)
+    read_index = client.get_head_index()
     records = client.find_devices(sorted(rows, key=compute_agent_id))  # reads the index sequentially
     changes, keyless_devices, updated_count = [], [], 0
     for name, (row_index, device) in rows.items():
@@ -153,18 +120,65 @@ def enrol_from_file(
             raise table.create_error(row_index, "name", problem)
         else:
             keyless_devices.append(device)
-    if keyless_devices and output_directory is not None:
-        keys = Provisioner(client, output_directory).provision_devices([d.name for d in keyless_devices])
-        changes += [Device(d.name, key, d.labels) for d, key in zip(keyless_devices, keys, strict=True)]
-    if len(changes) > _MAX_UNSORTED_DEVICE_COUNT:
-        changes.sort(key=lambda device: compute_agent_id(device.name))
-    client.enrol_devices(changes)
+
+    def commit_changes() -> int:
+        if len(changes) > _MAX_UNSORTED_DEVICE_COUNT:
+            changes.sort(key=lambda device: compute_agent_id(device.name))
+        return client.enrol_devices(
+            changes, read_index=read_index, allows_mixed_fleet=allows_mixed_fleet, reuses_keys=reuses_keys
+        )
+
+    if output_directory is None or not (keyless_devices or output_directory.exists()):
+        changed_count = commit_changes()
+    else:
+        with open_provisioner(client, output_directory) as provisioner:
+            names = [device.name for device in keyless_devices]
+            if not has_new_devices:
+                provisioner.check_no_key_was_lost(names)
+            keys = provisioner.provision_devices(names)
+            changes += [Device(d.name, key, d.labels) for d, key in zip(keyless_devices, keys, strict=True)]
+            # An interrupted run may have committed its files' keys without writing the receipt.
+            unchanged_names = records.keys() - {device.name for device in changes}
+            changes += [
+                convert_record(records[n]) for n in unchanged_names if provisioner.get_path(n).exists()
+            ]
+            try:
+                changed_count = commit_changes()
+            except InputError:
+                provisioner.set_aside_invalid_files(names)
+                raise
+            provisioner.set_aside_invalid_files(rows.keys() - names)
+    updated_count = min(updated_count, changed_count)  # a concurrent run may have made the same changes
     return EnrolmentReport(
         device_count=len(rows),
-        added_count=len(changes) - updated_count,
+        added_count=changed_count - updated_count,
         updated_count=updated_count,
-        unchanged_count=len(rows) - len(changes),
+        unchanged_count=len(rows) - changed_count,
         revoked_count=sum(record.is_revoked for record in records.values()),
         provisioned_count=len(keyless_devices),
         label_keys=list(label_columns),
     )
+
+
+def rotate_device_key(
+    client: AdminClient, name: str, key_source: bytes | Path, reuses_keys: bool = False
+) -> None:
+    """`key_source` is the new public key, or the output directory for a generated key.
+
+    A repeated call commits the file that an interrupted one wrote.
+    """
+    read_index, device = client.get_head_index(), client.get_device(name)
+    if device.is_revoked:
+        raise InputError(f"name={name!r} is revoked; enrol the device under a new name, with a new key")
+    with contextlib.ExitStack() as stack:
+        if isinstance(key_source, Path):
+            provisioner = stack.enter_context(open_provisioner(client, key_source))
+            if provisioner.read_public_key(name) == bytes.fromhex(device.public_key):
+                raise InputError(
+                    f"{provisioner.get_path(name)} exists and has the enrolled key; "
+                    "choose another --output-directory to replace that key"
+                )
+            [key_source] = provisioner.provision_devices([name])
+        client.enrol_devices(
+            [Device(name, key_source, device.labels)], read_index=read_index, reuses_keys=reuses_keys
+        )

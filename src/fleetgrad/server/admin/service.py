@@ -12,6 +12,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.device_queries import answer_device_query
+from fleetgrad.server.admin.key_history import KeyHistory
 from fleetgrad.server.admin.log_queries import answer_log_query
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
@@ -47,6 +48,7 @@ class AdminService:
         self._monitor = monitor
         self._server_private_key = server_private_key
         self._write_lock = asyncio.Lock()
+        self._key_history = KeyHistory()
 
     async def serve_request(self, http_request: web.Request) -> web.Response:
         try:
@@ -106,7 +108,7 @@ class AdminService:
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
                 while True:
                     await self._wait_for_due_round()
-                    plan = await self._reader.run_query(plan_write, request, plan)
+                    plan = await self._reader.run_query(plan_write, request, plan, self._key_history)
                     if plan.entry is None:
                         return plan.result
                     if await self._log.append(plan.result.head_index, plan.entry):

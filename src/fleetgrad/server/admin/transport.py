@@ -4,14 +4,16 @@ import contextlib
 import http.client
 import time
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
-from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress
+from fleetgrad.config.replica import AdministratorConfig, ClusterLayout, ReplicaAddress, load_replica_config
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.api import UnavailableError
+from fleetgrad.server.cluster.files import is_directory_locked
 from fleetgrad.server.cluster.tls import create_client_context
 
 Document = TypeVar("Document")
@@ -20,6 +22,16 @@ _CONNECT_TIMEOUT_SECONDS = 1.0
 _RESPONSE_TIMEOUT_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 0.1
 _CHUNK_BYTES = 4 << 20
+
+
+def _list_local_data_paths(config: AdministratorConfig) -> list[Path]:
+    """Return the replicas' data directories if all have run from the cluster directory around `config`."""
+    layout = ClusterLayout(config.credentials_path.parent.parent)
+    with contextlib.suppress(InputError, OSError):
+        configs = [load_replica_config(layout.get_replica_config_path(r.name)) for r in config.replicas]
+        if all(replica.etcd_path.exists() for replica in configs):
+            return [replica.data_path for replica in configs]
+    return []
 
 
 class AdminTransport:
@@ -32,6 +44,12 @@ class AdminTransport:
         self._replicas = replicas
         self._timeout_seconds = timeout_seconds
         self._replica_index = 0
+        self._local_data_paths = _list_local_data_paths(config)
+
+    def _is_cluster_stopped(self) -> bool:
+        """If so, a replica that answers belongs to a copy, which has the same ports and certificates."""
+        paths = self._local_data_paths
+        return bool(paths) and not any(path.is_dir() and is_directory_locked(path) for path in paths)
 
     def _iterate_response(self, replica: ReplicaAddress, path: str, body: bytes | None) -> Iterator[bytes]:
         connection = http.client.HTTPSConnection(
@@ -39,7 +57,14 @@ class AdminTransport:
         )
         try:
             with contextlib.closing(connection):
+                was_stopped = self._is_cluster_stopped()
                 connection.connect()
+                if was_stopped and self._is_cluster_stopped():
+                    raise InputError(
+                        f"the cluster with data_directory={self._local_data_paths[0]} is stopped, and "
+                        f"admin_port={replica.admin_port} belongs to a copy of it or to its original; "
+                        "pass that cluster's --directory"
+                    )
                 connection.sock.settimeout(_RESPONSE_TIMEOUT_SECONDS)
                 connection.request("GET" if body is None else "POST", path, body)
                 response = connection.getresponse()

@@ -1,7 +1,8 @@
 """Turning a write request into the entry that follows an archive's head."""
 
+import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 import msgspec
@@ -23,9 +24,19 @@ from fleetgrad.coordinator.entries import (
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.state import apply_entry
 from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.device_queries import find_devices_by_id, get_devices
-from fleetgrad.server.admin.devices import create_collision_error, index_devices
+from fleetgrad.server.admin.devices import (
+    check_concurrent_enrolments,
+    convert_record,
+    create_collision_error,
+    create_mixed_fleet_error,
+    decode_coordinate,
+    index_devices,
+    is_simulated_name,
+)
+from fleetgrad.server.admin.key_history import KeyHistory
 from fleetgrad.storage.archive import Archive
 
 
@@ -47,26 +58,87 @@ def _describe_write(archive: Archive, entry: Entry) -> documents.WriteResult:
             return documents.WriteResult(entry.index, version, 0)
 
 
+def _check_fleet_stays_unmixed(archive: Archive, devices: Collection[Device], history: KeyHistory) -> None:
+    """Keep simulated agents out of production, which is a real-time cluster with a real device.
+
+    Each simulated run enrols new keys. A fleet that is already mixed still accepts real devices.
+    """
+
+    def find_name(is_simulated: bool) -> str | None:
+        if is_simulated not in history.device_kinds:
+            return None
+        rows = archive.connection.execute("SELECT name FROM agents WHERE NOT is_revoked")
+        with contextlib.closing(rows):
+            return next((name for (name,) in rows if is_simulated_name(name) == is_simulated), None)
+
+    names = {is_simulated_name(device.name): device.name for device in devices}
+    if True in names:
+        other_name = names.get(False) or find_name(is_simulated=False)
+    else:
+        other_name = None if find_name(is_simulated=False) else find_name(is_simulated=True)
+    if other_name is not None:
+        raise create_mixed_fleet_error(other_name)
+
+
+def _check_keys_are_unused(
+    archive: Archive, holders: list[tuple[Device, int]], changes: dict[int, Device], reuses_keys: bool
+) -> None:
+    """A key identifies one device, so that revoking the device or replacing the key invalidates it."""
+    records = archive.agents.find_agents("agent_id", list({agent_id for _, agent_id in holders}))
+    for device, agent_id in holders:
+        holder = records[agent_id]
+        holder_key = changes.get(agent_id, holder).public_key
+        if holder.is_revoked:
+            problem = f"belongs to the revoked device {holder.name!r}; give the device a new key"
+        elif holder.name != device.name and decode_coordinate(holder_key) == decode_coordinate(
+            device.public_key
+        ):
+            problem = f"is also the key of {holder.name!r}"
+        elif not reuses_keys:
+            problem = f"is a replaced key of {holder.name!r}; pass --reuse-keys only if it has not leaked"
+        else:
+            continue
+        raise InputError(f"the public_key of name={device.name!r} {problem}")
+
+
 def _create_enrolment(
-    archive: Archive, devices: list[Device], concurrent_entries: Sequence[Entry]
+    archive: Archive, request: api.EnrolDevices, concurrent_entries: Sequence[Entry], history: KeyHistory
 ) -> Enrolment | None:
-    changes = index_devices(devices)
+    changes = index_devices(request.devices)
+    new_keys = dict(changes)
     for agent_id, record in find_devices_by_id(archive, changes).items():
-        if record.name != changes[agent_id].name:
-            raise create_collision_error(changes[agent_id].name, record.name)
-        if changes[agent_id] == Device(record.name, bytes.fromhex(record.public_key), record.labels):
-            del changes[agent_id]
-    # An attempt that a paused replica executes late must not undo a newer key.
-    names = {device.name for device in changes.values()}
-    for entry in concurrent_entries:
-        for device in entry.body.devices if isinstance(entry.body, Enrolment) else ():
-            if device.name in names:
-                raise InputError(f"name={device.name!r} was changed concurrently, at index={entry.index}")
-    return Enrolment(list(changes.values())) if changes else None
+        device = changes[agent_id]
+        if record.name != device.name:
+            raise create_collision_error(device.name, record.name)
+        if device.public_key.hex() == record.public_key:
+            del new_keys[agent_id]
+            if device.labels == record.labels:
+                del changes[agent_id]
+    if not changes:
+        return None
+    check_concurrent_enrolments(concurrent_entries, {device.name: device for device in changes.values()})
+    if new_keys:
+        history.read_new_entries(archive)
+        if archive.state.config.time_scale == 1 and not request.allows_mixed_fleet:
+            _check_fleet_stays_unmixed(archive, new_keys.values(), history)
+        holders = history.find_holders(list(new_keys.values()))
+        _check_keys_are_unused(archive, holders, changes, request.reuses_keys)
+    return Enrolment(list(changes.values()))
 
 
-def _create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
-    agent_indexes = {record.agent_index for record in get_devices(archive, names) if not record.is_revoked}
+def _create_revocation(
+    archive: Archive, names: list[str], reason: str, history: KeyHistory
+) -> Revocation | None:
+    """Also revoke the devices that share a key with one of `names`, which releases before 0.5.0 allowed."""
+    records = get_devices(archive, names)
+    history.read_new_entries(archive)
+    holders = history.find_holders(list(map(convert_record, records)))
+    holders = [
+        (device, agent_id) for device, agent_id in holders if agent_id != compute_agent_id(device.name)
+    ]
+    others = find_devices_by_id(archive, {agent_id for _, agent_id in holders})
+    records += [others[i] for device, i in holders if others[i].public_key == device.public_key.hex()]
+    agent_indexes = {record.agent_index for record in records if not record.is_revoked}
     return Revocation(sorted(agent_indexes), reason) if agent_indexes else None
 
 
@@ -81,14 +153,14 @@ def _create_reconfiguration(config: CoordinatorConfig, settings: dict[str, Any])
 
 
 def _create_body(
-    archive: Archive, request: api.WriteRequest, concurrent_entries: Sequence[Entry]
+    archive: Archive, request: api.WriteRequest, concurrent_entries: Sequence[Entry], key_history: KeyHistory
 ) -> EntryBody | None:
     """A pause or a setting is recorded even if it changes nothing, so that a late attempt finds its ID."""
     match request:
         case api.EnrolDevices():
-            return _create_enrolment(archive, request.devices, concurrent_entries)
+            return _create_enrolment(archive, request, concurrent_entries, key_history)
         case api.RevokeDevices():
-            return _create_revocation(archive, request.names, request.reason)
+            return _create_revocation(archive, request.names, request.reason, key_history)
         case api.SetPause():
             return OperatorPause(request.reason)
         case api.RollBackPolicy():
@@ -104,7 +176,12 @@ def _is_still_valid(plan: WritePlan, concurrent_entries: Sequence[Entry]) -> boo
     )
 
 
-def plan_write(archive: Archive, request: api.WriteRequest, lost_plan: WritePlan | None = None) -> WritePlan:
+def plan_write(
+    archive: Archive,
+    request: api.WriteRequest,
+    lost_plan: WritePlan | None = None,
+    key_history: KeyHistory | None = None,
+) -> WritePlan:
     """`lost_plan` is the attempt whose index another entry took. Reusing it makes the retry fast."""
     state, write_id = archive.state, request.write_id
     concurrent_entries = list(archive.iterate_entries(write_id.after_index + 1, state.head_index))
@@ -114,7 +191,7 @@ def plan_write(archive: Archive, request: api.WriteRequest, lost_plan: WritePlan
     if lost_plan is not None and _is_still_valid(lost_plan, concurrent_entries):
         body = lost_plan.body
     else:
-        body = _create_body(archive, request, concurrent_entries)
+        body = _create_body(archive, request, concurrent_entries, key_history or KeyHistory())
     if body is None:
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0))
     entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body)

@@ -30,7 +30,12 @@ from fleetgrad.errors import InputError
 from fleetgrad.server.cluster.addresses import normalize_host, select_listen_host
 from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.server.cluster.credentials import create_credentials, write_replica_credentials
-from fleetgrad.server.cluster.files import sync_path, write_file_durably
+from fleetgrad.server.cluster.files import (
+    create_directory_durably,
+    lock_directory,
+    sync_path,
+    write_file_durably,
+)
 from fleetgrad.storage.archive import Archive
 
 
@@ -51,7 +56,7 @@ def create_cluster(
     try:
         if directory.exists() and any(directory.iterdir()):
             raise InputError(f"directory={directory} is not empty; a cluster is never overwritten")
-        directory.parent.mkdir(parents=True, exist_ok=True)
+        create_directory_durably(directory.parent, 0o777)
         with tempfile.TemporaryDirectory(dir=directory.parent, prefix=f".{directory.name}-") as temporary:
             staging = ClusterLayout(Path(temporary) / "cluster")
             server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
@@ -101,14 +106,15 @@ def _encode_job(job: JobConfig) -> bytes:
 
 def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
     """Issue replica `name` a certificate for `host`, and write `host` into every configuration file."""
-    addresses = load_administrator_config(layout.administrator_config_path).replicas
-    if name not in (names := [address.name for address in addresses]):
-        raise InputError(f"name={name!r} is not one of replicas={names}")
-    host = normalize_host(host)
-    server_public_key = load_endpoints(layout.endpoints_path).server_public_key
-    addresses = tuple(msgspec.structs.replace(a, host=host) if a.name == name else a for a in addresses)
-    write_replica_credentials(layout, addresses[names.index(name)])
-    _write_configs(layout, addresses, server_public_key, moved_name=name)
+    with lock_directory(layout.directory):
+        addresses = load_administrator_config(layout.administrator_config_path).replicas
+        if name not in (names := [address.name for address in addresses]):
+            raise InputError(f"name={name!r} is not one of replicas={names}")
+        host = normalize_host(host)
+        server_public_key = load_endpoints(layout.endpoints_path).server_public_key
+        addresses = tuple(msgspec.structs.replace(a, host=host) if a.name == name else a for a in addresses)
+        write_replica_credentials(layout, addresses[names.index(name)])
+        _write_configs(layout, addresses, server_public_key, moved_name=name)
 
 
 def _write_configs(
@@ -142,7 +148,7 @@ def _write_archives(
     """Give every replica the same archive. etcd's log starts after its last entry."""
     paths = [load_replica_config(layout.get_replica_config_path(a.name)).archive_path for a in addresses]
     for path in paths:
-        path.parent.mkdir(mode=0o700, parents=True)
+        create_directory_durably(path.parent)
     if isinstance(source, Path):
         verify_archive(source)
         with (

@@ -1,14 +1,15 @@
 """The certificates in a cluster directory, and their rotation under a running cluster.
 
 Certificates neither expire nor appear on a revocation list. They are revoked by replacing their authority, in
-two steps. After the first, replicas trust both replica authorities and present a chain that is valid under
-either, so they can restart in any order. The second removes the old one (journal/certificate-rotation.md).
+two steps. After the first, replicas trust all replica authorities and present a chain that is valid under
+each, so they can restart in any order. The second removes the old ones (journal/certificate-rotation.md).
 """
 
+import re
 import shutil
-import socket
 import ssl
 from collections.abc import Collection, Sequence
+from itertools import pairwise
 from pathlib import Path
 
 from fleetgrad.config.replica import ClusterLayout, ReplicaAddress, load_administrator_config
@@ -21,13 +22,13 @@ from fleetgrad.server.cluster.certificates import (
     issue_administrator_identity,
     issue_replica_identity,
 )
-from fleetgrad.server.cluster.files import sync_path, write_file_durably
+from fleetgrad.server.cluster.files import lock_directory, sync_path, write_file_durably
 
 _ADMINISTRATOR = "administrator"
 _REPLICA = "replica"
 _NEXT_REPLICA = "next-replica"
-"""The directory of this authority exists only during a rotation."""
-_CONNECT_TIMEOUT_SECONDS = 3.0
+"""Exists only during a rotation. Repeated first steps add `next-replica-1`, `next-replica-2` and so on."""
+_REPLICA_AUTHORITY_PATTERN = re.compile(rf"{_REPLICA}|{_NEXT_REPLICA}(-\d+)?")
 
 
 def get_credentials_path(layout: ClusterLayout, name: str) -> Path:
@@ -50,19 +51,26 @@ def _read_authority(layout: ClusterLayout, name: str) -> Identity:
 
 
 def _create_authority(layout: ClusterLayout, name: str) -> None:
-    _write_identity(
-        layout.authority_path / name, create_authority(f"fleetgrad {name.removeprefix('next-')}s")
-    )
+    role = _ADMINISTRATOR if name == _ADMINISTRATOR else _REPLICA
+    _write_identity(layout.authority_path / name, create_authority(f"fleetgrad {role}s"))
 
 
-def _is_rotating(layout: ClusterLayout) -> bool:
-    return (layout.authority_path / _NEXT_REPLICA / tls.CERTIFICATE_FILE).exists()
+def _get_generation(name: str) -> int:
+    return -1 if name == _REPLICA else int(name.removeprefix(_NEXT_REPLICA).lstrip("-") or 0)
+
+
+def _list_replica_authorities(layout: ClusterLayout) -> list[str]:
+    """Return their names, oldest first. A certificate is written after its key, and removed before it."""
+    paths = layout.authority_path.glob(f"*/{tls.CERTIFICATE_FILE}")
+    names = [path.parent.name for path in paths if _REPLICA_AUTHORITY_PATTERN.fullmatch(path.parent.name)]
+    if not names:
+        raise InputError(f"cannot read the certificate authority in {layout.authority_path / _REPLICA}")
+    return sorted(names, key=_get_generation)
 
 
 def _read_replica_authorities(layout: ClusterLayout) -> list[Identity]:
     """Return the trusted authorities. The last one issues certificates."""
-    names = [_REPLICA, _NEXT_REPLICA] if _is_rotating(layout) else [_REPLICA]
-    return [_read_authority(layout, name) for name in names]
+    return [_read_authority(layout, name) for name in _list_replica_authorities(layout)]
 
 
 def _write_trusted_replica_authorities(directory: Path, authorities: Sequence[Identity]) -> None:
@@ -72,13 +80,11 @@ def _write_trusted_replica_authorities(directory: Path, authorities: Sequence[Id
 
 def write_replica_credentials(layout: ClusterLayout, address: ReplicaAddress) -> None:
     """Give the replica a new key and certificate, and the authorities that it must trust."""
-    *previous_authorities, authority = authorities = _read_replica_authorities(layout)
+    authorities = _read_replica_authorities(layout)
     administrator_certificate = _read_authority(layout, _ADMINISTRATOR).encode_certificate()
     directory = get_credentials_path(layout, address.name)
-    intermediates = (cross_sign_authority(authority, a).encode_certificate() for a in previous_authorities)
-    _write_identity(
-        directory, issue_replica_identity(authority, address.name, address.host), b"".join(intermediates)
-    )
+    chain = b"".join(cross_sign_authority(*pair).encode_certificate() for pair in pairwise(authorities[::-1]))
+    _write_identity(directory, issue_replica_identity(authorities[-1], address.name, address.host), chain)
     _write_trusted_replica_authorities(directory, authorities)
     write_file_durably(directory / tls.ADMINISTRATOR_AUTHORITY_FILE, administrator_certificate)
 
@@ -100,22 +106,25 @@ def create_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaAddress
 
 
 def begin_rotation(layout: ClusterLayout) -> None:
-    """Issue all certificates from new authorities. Repeating the call issues them from the same ones."""
-    addresses = load_administrator_config(layout.administrator_config_path).replicas
-    if not _is_rotating(layout):
-        _read_authority(layout, _REPLICA)  # a directory without it stays unchanged
+    """Issue all certificates from new authorities.
+
+    Every call creates its own, since those of an unfinished rotation may have leaked too.
+    """
+    with lock_directory(layout.directory):
+        addresses = load_administrator_config(layout.administrator_config_path).replicas
+        _read_replica_authorities(layout)  # a directory without them stays unchanged
+        generation = _get_generation(_list_replica_authorities(layout)[-1]) + 1
         _create_authority(layout, _ADMINISTRATOR)
-        _create_authority(layout, _NEXT_REPLICA)
-    _write_all_credentials(layout, addresses)
+        _create_authority(layout, f"{_NEXT_REPLICA}-{generation}" if generation else _NEXT_REPLICA)
+        _write_all_credentials(layout, addresses)
 
 
 def _find_handshake_error(address: ReplicaAddress, authority: Identity) -> str:
     """A process presents the certificate that it loaded at its start, when it also loaded its authorities."""
-    context = ssl.create_default_context(cadata=authority.encode_certificate().decode())
-    context.check_hostname = False
     try:
-        with socket.create_connection((address.host, address.admin_port), _CONNECT_TIMEOUT_SECONDS) as stream:
-            context.wrap_socket(stream).close()
+        tls.verify_server_certificate(
+            address.host, address.admin_port, authority.encode_certificate().decode()
+        )
     except ssl.SSLCertVerificationError:
         return "presents its old certificate"
     except OSError as error:
@@ -124,25 +133,37 @@ def _find_handshake_error(address: ReplicaAddress, authority: Identity) -> str:
 
 
 def finish_rotation(layout: ClusterLayout, skipped_names: Collection[str] = ()) -> None:
-    """Stop trusting the old replica authority. Repeat the call after an interruption.
+    """Stop trusting the old replica authorities. Repeat the call after an interruption.
 
     Args:
         skipped_names: Replicas that need not show their new certificate first.
     """
-    addresses = load_administrator_config(layout.administrator_config_path).replicas
-    if unknown_names := set(skipped_names).difference(address.name for address in addresses):
-        raise InputError(f"skip={min(unknown_names)!r} is not one of replicas={[a.name for a in addresses]}")
-    if not _is_rotating(layout):
-        raise InputError(f"no rotation has begun in directory={layout.directory}; run it without --finish")
-    authority = _read_authority(layout, _NEXT_REPLICA)
-    for address in addresses:
-        if address.name not in skipped_names and (error := _find_handshake_error(address, authority)):
+    with lock_directory(layout.directory):
+        addresses = load_administrator_config(layout.administrator_config_path).replicas
+        replica_names = [address.name for address in addresses]
+        if unknown_names := set(skipped_names).difference(replica_names):
+            raise InputError(f"skip={min(unknown_names)!r} is not one of replicas={replica_names}")
+        newest_name = _list_replica_authorities(layout)[-1]
+        if newest_name == _REPLICA:
             raise InputError(
-                f"{address.name} {error}; copy its credentials and restart it, or pass --skip {address.name}"
+                f"no rotation has begun in directory={layout.directory}; run it without --finish"
             )
-    for name in (_ADMINISTRATOR, *(address.name for address in addresses)):
-        _write_trusted_replica_authorities(get_credentials_path(layout, name), [authority])
-    _write_identity(layout.authority_path / _REPLICA, authority)
-    (layout.authority_path / _NEXT_REPLICA / tls.CERTIFICATE_FILE).unlink()
-    shutil.rmtree(layout.authority_path / _NEXT_REPLICA)
+        authority = _read_authority(layout, newest_name)
+        for address in addresses:
+            if address.name not in skipped_names and (error := _find_handshake_error(address, authority)):
+                advice = f"copy its credentials and restart it, or pass --skip {address.name}"
+                raise InputError(f"{address.name} {error}; {advice}")
+        for name in (_ADMINISTRATOR, *replica_names):
+            _write_trusted_replica_authorities(get_credentials_path(layout, name), [authority])
+        _remove_old_authorities(layout, newest_name)
+
+
+def _remove_old_authorities(layout: ClusterLayout, newest_name: str) -> None:
+    """The final rename ends the rotation, so an interruption leaves one that can be finished or restarted."""
+    for directory in list(layout.authority_path.iterdir()):
+        if _REPLICA_AUTHORITY_PATTERN.fullmatch(directory.name) and directory.name != newest_name:
+            (directory / tls.CERTIFICATE_FILE).unlink(missing_ok=True)
+            sync_path(directory)
+            shutil.rmtree(directory)
+    (layout.authority_path / newest_name).rename(layout.authority_path / _REPLICA)
     sync_path(layout.authority_path)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import subprocess
 import sys
 import time
@@ -11,10 +12,16 @@ from pathlib import Path
 import aiohttp
 import psutil
 
-from fleetgrad.config.replica import ClusterLayout, ReplicaConfig, load_administrator_config
-from fleetgrad.errors import FleetgradError
+from fleetgrad.config.replica import (
+    ClusterLayout,
+    ReplicaConfig,
+    load_administrator_config,
+    load_replica_config,
+)
+from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.cluster.connections import create_etcd_client, create_session
 from fleetgrad.server.cluster.election import read_heartbeat
+from fleetgrad.server.cluster.files import is_directory_locked, lock_directory
 from fleetgrad.server.cluster.log_file import get_log_path
 from fleetgrad.server.cluster.reports import ReplicaReport, ReplicaState, fetch_replica_reports
 from fleetgrad.storage.commit_log import CommitLog
@@ -153,3 +160,46 @@ async def wait_until_ready(
                     f"{'; '.join(reasons)}"
                 )
             await asyncio.sleep(0.1)
+
+
+def _create_port_error(config: ReplicaConfig) -> InputError:
+    return InputError(
+        f"supervisor_port={config.address.supervisor_port} of {config.name} belongs to a process that does "
+        f"not use data_directory={config.data_path}; if this directory is a copy, stop the original first"
+    )
+
+
+def _is_port_in_use(config: ReplicaConfig) -> bool:
+    with contextlib.suppress(OSError):
+        socket.create_connection((config.address.host, config.address.supervisor_port), 1.0).close()
+        return True
+    return False
+
+
+def _is_running(layout: ClusterLayout, config_path: Path, config: ReplicaConfig) -> bool:
+    """The lock finds a replica that was started by hand. An external data directory may be the original's."""
+    is_internal = config.data_path.is_dir() and config.data_path.is_relative_to(layout.directory.resolve())
+    return find_supervisor(config_path) is not None or (is_internal and is_directory_locked(config.data_path))
+
+
+def start_cluster(layout: ClusterLayout, timeout_seconds: float) -> None:
+    """Start the replicas that are not running, and wait until all serve. On an error, stop them again.
+
+    A copy of a cluster has the same ports and certificates, so an answer alone does not identify a replica.
+    """
+    with lock_directory(layout.directory):
+        configs = {path: load_replica_config(path) for path in list_config_paths(layout).values()}
+        stopped_paths = [path for path, config in configs.items() if not _is_running(layout, path, config)]
+        for path in stopped_paths:
+            if _is_port_in_use(configs[path]):
+                raise _create_port_error(configs[path])
+        supervisors = {path: start_supervisor(path) for path in stopped_paths}
+        try:
+            asyncio.run(wait_until_ready(list(configs.values()), supervisors, timeout_seconds))
+            for path, supervisor in supervisors.items():
+                ports = [c.laddr[1] for c in psutil.Process(supervisor.pid).net_connections("tcp") if c.laddr]
+                if configs[path].address.supervisor_port not in ports:
+                    raise _create_port_error(configs[path])
+        except BaseException:
+            stop_supervisors([psutil.Process(s.pid) for s in supervisors.values() if s.poll() is None])
+            raise

@@ -5,6 +5,7 @@ admin port also trusts the administrator authority. Any certificate of the repli
 replica of this cluster, so clients verify the chain and not the host name.
 """
 
+import socket
 import ssl
 from pathlib import Path
 
@@ -17,6 +18,8 @@ REPLICA_AUTHORITY_FILE = "replica-authority.pem"
 ADMINISTRATOR_AUTHORITY_FILE = "administrator-authority.pem"
 SERVER_KEY_FILE = "server-key.x25519"
 SERVER_KEY_BYTES = 32
+
+_HANDSHAKE_TIMEOUT_SECONDS = 3.0
 
 
 def _create_context(protocol: ssl._SSLMethod, directory: Path, *authority_files: str) -> ssl.SSLContext:
@@ -48,6 +51,21 @@ def create_admin_server_context(config: ReplicaConfig) -> ssl.SSLContext:
     return _create_context(
         ssl.PROTOCOL_TLS_SERVER, config.credentials_path, REPLICA_AUTHORITY_FILE, ADMINISTRATOR_AUTHORITY_FILE
     )
+
+
+class HandshakeTimeoutError(TimeoutError):
+    """The port accepts connections, but its process is frozen or overloaded."""
+
+
+def verify_server_certificate(host: str, port: int, authority_pem: str) -> None:
+    """Raises `ssl.SSLCertVerificationError` for another authority's certificate, and OSError for none."""
+    context = ssl.create_default_context(cadata=authority_pem)
+    context.check_hostname = False
+    with socket.create_connection((host, port), _HANDSHAKE_TIMEOUT_SECONDS) as stream:
+        try:
+            context.wrap_socket(stream).close()
+        except TimeoutError as error:
+            raise HandshakeTimeoutError("the TLS handshake timed out") from error
 
 
 def load_server_private_key(config: ReplicaConfig) -> bytes:
