@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.coordinator import rounds
+from fleetgrad.coordinator import commit, rounds
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import PendingSubmissions
 from fleetgrad.protocol.messages import Outcome, OutcomeCode
@@ -68,9 +68,9 @@ def check_lag_only_on_arrival(monkeypatch):
 
     def select_at_any_lag(archive, candidates):
         state = archive.state
-        archive.entries.state = replace(state, min_base_version=0)
+        archive.state = replace(state, min_base_version=0)
         selection = select_candidates(archive, candidates)
-        archive.entries.state = state
+        archive.state = state
         return selection
 
     monkeypatch.setattr(Gateway, "_accept_submission", accept_if_fresh)
@@ -98,9 +98,16 @@ def commit_without_enough_gradients(monkeypatch):
     ],
 )
 def test_seeded_bug_is_found(monkeypatch, seed_bug, expected_promise):
+    monkeypatch.setattr(commit, "validate_entry", lambda *_: None)
     seed_bug(monkeypatch)
     reports = (run_fault_schedule(seed).report for seed in range(MAX_SEED_COUNT))
     assert any(expected_promise in report.list_violated_promises() for report in reports)
+
+
+def test_validation_keeps_the_entries_of_a_seeded_bug_out_of_the_log(monkeypatch):
+    check_lag_only_on_arrival(monkeypatch)
+    for seed in range(MAX_SEED_COUNT):
+        assert "version_lag" not in run_fault_schedule(seed).report.list_violated_promises()
 
 
 def test_seeded_stall_is_found(monkeypatch):

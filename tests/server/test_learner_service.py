@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 import threading
 import time
 from types import SimpleNamespace
@@ -126,15 +127,37 @@ def test_failing_step_first_gives_way_and_then_pauses_without_applying_anything(
     assert {record.code for record in decode_manifest(first_round.manifest)} == {OutcomeCode.SUPERSEDED}
 
 
-def test_stalled_step_times_out(replica, monkeypatch):
-    monkeypatch.setattr(service, "MIN_STEP_TIMEOUT_SECONDS", 0.1)
+@pytest.fixture
+def block_thread(monkeypatch):
+    monkeypatch.setattr(service, "MIN_STEP_TIMEOUT_SECONDS", 1.0)
     release = threading.Event()
-    replica.learner.before_step = release.wait
-    try:
-        with pytest.raises(service.StepTimeoutError):
-            replica.close_rounds()
-    finally:
-        release.set()
+    yield lambda *_: release.wait()
+    release.set()
+
+
+def test_stalled_step_times_out_and_its_round_reports_the_cause(replica, block_thread):
+    replica.learner.before_step = block_thread
+    with pytest.raises(service.StepTimeoutError):
+        replica.close_rounds(2)
+    assert replica.coordinator.state.pause_reason == "step_failed: the step exceeded timeout_seconds=1.0"
+
+
+def test_standby_notices_its_stalled_preparation_before_it_is_elected(replica, block_thread):
+    replica.election.is_leader, replica.learner.prepare_step = False, block_thread
+    with pytest.raises(service.StepTimeoutError, match="preparation"):
+        replica.close_rounds()
+    assert replica.coordinator.state.round_index == 0
+
+
+def test_automatic_rollback_survives_an_enrolment_and_an_ambiguous_append(replica):
+    compute_step = replica.learner.compute_step
+    replica.learner.compute_step = lambda *arguments: dataclasses.replace(
+        compute_step(*arguments), pause_reason="return_fell", rollback_version=0
+    )
+    replica.interrupt_append(Enrolment([Client(replica.coordinator, "new").device]))
+    replica.log.ambiguous_append_count = 3
+    assert replica.close_rounds()[0].pause_reason == "return_fell"
+    assert (replica.coordinator.state.version, replica.coordinator.archive.find_rollback_version()) == (1, 1)
 
 
 @pytest.mark.parametrize(("late_count", "expected_row_count"), [(1, 4), (5, 5)])

@@ -40,6 +40,8 @@ class RoundResult(NamedTuple):
     body: Round
     has_too_few_rows: bool
     """True if the round pauses on its row count, before or after the filter, so more rows could help."""
+    step_result: StepResult | None
+    """None if the round paused before the learner saw it."""
 
 
 def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
@@ -93,7 +95,7 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
 
 def create_step_context(committed: CommittedState) -> StepContext:
     state = committed.state
-    return StepContext(state.version, state.active_block, committed, state.optimizer_state)
+    return StepContext(state.version, state.active_block, committed, state.optimizer_state, state.round_index)
 
 
 def create_gradient_batch(spec: PolicySpec, selection: Selection) -> GradientBatch:
@@ -153,7 +155,7 @@ def compute_round(
     decisions = [(candidate, OutcomeCode.STALE) for candidate in selection.stale]
     # Slots that were this sparsely used stay closed: open ones would add more to 2f + 1 than to the rows.
     consumes_slots = selection.participation <= 2 * state.config.max_adversary_fraction
-    step, diagnostics, shortage = None, {}, ""
+    step, result, diagnostics, shortage = None, None, {}, ""
     if state.operator_pause_reason:
         pause_reason = f"operator: {state.operator_pause_reason}"
     else:
@@ -193,4 +195,4 @@ def compute_round(
         next_close_seconds=state.config.round_seconds,
         diagnostics=diagnostics,
     )
-    return RoundResult(body, has_too_few_rows=bool(shortage))
+    return RoundResult(body, has_too_few_rows=bool(shortage), step_result=result)

@@ -22,7 +22,9 @@ class StepContext:
     """The block that the step changes."""
     history: PolicyHistory
     optimizer_state: bytes
-    """`StepResult.optimizer_state` of the parent; empty at version 0 and after a rollback."""
+    """`StepResult.optimizer_state` of the parent; empty at version 0 and after an operator's rollback."""
+    round_index: int = 0
+    """The open round. Unlike the version, it also advances while rounds pause."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,12 @@ class StepResult:
     """If not empty, the step is unsafe for this reason and is not committed."""
     diagnostics: Mapping[str, float] = field(default_factory=dict)
     """A few figures for monitoring, stored with the version."""
+    rollback_version: int | None = None
+    """If set, the weights of this version are committed as a new version, with `optimizer_state`."""
+
+    def __post_init__(self) -> None:
+        if self.rollback_version is not None and not self.pause_reason:
+            raise ValueError(f"rollback_version={self.rollback_version} requires a pause_reason")
 
 
 class Learner(Protocol):

@@ -20,11 +20,11 @@ from threadpoolctl import threadpool_limits
 from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.scenario import Scenario
-from fleetgrad.coordinator.entries import Enrolment
+from fleetgrad.coordinator import commit
+from fleetgrad.coordinator.entries import Enrolment, Round
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import (
-    close_round,
     create_gradient_batch,
     create_step_context,
     select_candidates,
@@ -60,6 +60,26 @@ def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisionin
     labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
     enrolment = Enrolment(provisioning.create_devices(member_indexes, labels))
     archive.append_entries([create_entry(archive.state, enrolment, 0.0)])
+
+
+def commit_local_round(archive: Archive, learner: Learner, candidates: list[Candidate], now: float) -> Round:
+    """Drive the commit state machine as the only writer of `archive`."""
+    machine = commit.commit_round(archive, learner)
+    result: object = None
+    while True:
+        match commit.resume_commit(machine, result):
+            case commit.PullCandidates():
+                result = candidates
+            case commit.ReadClock(state):
+                result = commit.ClockReading(now, state.config.round_seconds)
+            case commit.AppendEntry(_, data):
+                archive.append_entries([data])
+                result = commit.AppendOutcome.COMMITTED
+            case commit.PullLateCandidates():
+                result = []
+            case body:
+                assert isinstance(body, Round)
+                return body
 
 
 class _Fleet:
@@ -178,8 +198,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                 if open_time // failover_seconds != close_time // failover_seconds:
                     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
                 candidates = fleet.run_round(learner, open_time, close_time, lookahead_time)
-                body = close_round(archive, learner, candidates)
-                archive.append_entries([create_entry(archive.state, body, close_time)])
+                body = commit_local_round(archive, learner, candidates, close_time)
                 version = archive.state.version
                 if recorder.is_due(closed_count) or closed_count == round_count:
                     parameters = basis.reconstruct(archive.get_coefficients(version))

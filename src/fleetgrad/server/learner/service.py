@@ -3,14 +3,21 @@
 import asyncio
 import logging
 import time
+from dataclasses import dataclass
 from typing import Protocol
 
-from msgspec.structs import replace
-
-from fleetgrad.coordinator.entries import Enrolment, Round
-from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import RoundResult
-from fleetgrad.coordinator.state import State, create_entry
+from fleetgrad.coordinator.commit import (
+    Action,
+    AppendEntry,
+    AppendOutcome,
+    ClockReading,
+    PausingLearner,
+    PullCandidates,
+    PullLateCandidates,
+    ReadClock,
+    WaitForEntry,
+)
+from fleetgrad.coordinator.entries import Round
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
@@ -37,6 +44,17 @@ class Election(Protocol):
     def is_leader(self) -> bool: ...
 
 
+@dataclass
+class _CloseTimes:
+    """Of one attempt to close a round, on the monotonic clock."""
+
+    due_time: float
+    start_time: float
+    pull_end_time: float = 0.0
+    step_end_time: float = 0.0
+    next_close_time: float = 0.0
+
+
 class LearnerService:
     def __init__(
         self,
@@ -58,86 +76,104 @@ class LearnerService:
         Raises:
             StepError, StepTimeoutError
         """
-        follower = self._follower
-        self._worker.start_preparation(follower.state.version)  # a standby's first step is then warm
+        try:
+            await self._close_rounds(election)
+        except StepTimeoutError as error:
+            # Operators and agents learn the cause from a paused round, which another thread commits.
+            await self._close_round(
+                election, StepWorker(self._worker.archive_path, PausingLearner(str(error)))
+            )
+            raise
+
+    async def _close_rounds(self, election: Election) -> None:
+        follower, worker = self._follower, self._worker
+        worker.start_preparation(follower.state)  # a standby's first step is then warm
         while True:
+            # A standby also checks, or it would notice its stuck thread only after its election.
+            timeout_seconds = get_round_wall_seconds(follower.state) + self._step_timeout_seconds
+            if worker.preparation_seconds > timeout_seconds:
+                raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
             remaining_seconds = follower.clock.close_time - time.monotonic()
             if not election.is_leader:
                 await asyncio.sleep(2 * POLL_SECONDS)
             elif remaining_seconds > 0:
                 if not follower.state.operator_pause_reason:
-                    self._worker.start_preparation(follower.state.version)
+                    worker.start_preparation(follower.state)
                 await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
             else:
-                await self._close_round(election)
+                await self._close_round(election, worker)
 
-    async def _close_round(self, election: Election) -> None:
+    @property
+    def _step_timeout_seconds(self) -> float:
+        return max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
+
+    async def _close_round(self, election: Election, worker: StepWorker) -> None:
         """Commit the open round, or return once that needs a new attempt or another replica."""
-        pulled_state, close_time = self._follower.state, self._follower.clock.close_time
-        start_time = time.monotonic()
-        candidates = await self._collector.collect_candidates(pulled_state)
-        candidates += self._mirror.list_candidates(pulled_state)
-        pull_end_time = time.monotonic()
-        state, (body, has_too_few_rows) = await self._compute_round(candidates)
-        if has_too_few_rows:
-            wait_seconds = LATE_WAIT_SHARE * get_round_wall_seconds(state)
-            if late_candidates := await self._collector.collect_late_candidates(wait_seconds):
-                pull_end_time = time.monotonic()
-                state, (body, _) = await self._compute_round(candidates + late_candidates)
-        step_end_time = time.monotonic()
-        self._follower.refresh_state()
-        if (state.slot_span, state.active_block) != (pulled_state.slot_span, pulled_state.active_block):
-            return  # the candidates are those of another round or block
-        if not await self._commit_round(election, state, body, start_time):
-            return
+        times = _CloseTimes(self._follower.clock.close_time, time.monotonic())
+        commit = worker.create_commit()
+        action_result: object = None
+        while election.is_leader:
+            try:
+                async with asyncio.timeout(timeout_seconds := self._step_timeout_seconds):
+                    action = await worker.resume_commit(commit, action_result)
+            except TimeoutError as error:
+                raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
+            if action is None or isinstance(action, Round):
+                self._follower.refresh_state()
+                if action is not None:
+                    self._record_commit(action, times)
+                return
+            if isinstance(action, PullCandidates):
+                self._follower.refresh_state()
+                if self._follower.clock.close_time > time.monotonic():
+                    return  # another learner has just closed the round that was due
+            action_result = await self._perform_action(action, times)
+
+    async def _perform_action(self, action: Action, times: _CloseTimes) -> object:
+        match action:
+            case PullCandidates(state):
+                candidates = await self._collector.collect_candidates(state)
+                times.pull_end_time = time.monotonic()
+                return candidates + self._mirror.list_candidates(state)
+            case PullLateCandidates(state):
+                wait_seconds = LATE_WAIT_SHARE * get_round_wall_seconds(state)
+                if candidates := await self._collector.collect_late_candidates(wait_seconds):
+                    times.pull_end_time = time.monotonic()
+                return candidates
+            case ReadClock(state):
+                times.step_end_time = now = time.monotonic()
+                clock = self._follower.clock
+                times.next_close_time = clock.choose_next_close_time(state, times.start_time, now)
+                return ClockReading(time.time(), (times.next_close_time - now) * state.config.time_scale)
+            case AppendEntry(index, data):
+                return await self._append_entry(index, data)
+            case WaitForEntry(index):
+                if not await self._follower.wait_for_index(index, ARCHIVE_TIMEOUT_SECONDS):
+                    logger.warning("the archive has not reached index=%d", index)
+                return None
+
+    async def _append_entry(self, index: int, data: bytes) -> AppendOutcome:
+        try:
+            is_committed = await self._log.append(index, data, APPEND_TIMEOUT_SECONDS)
+        except TrimmedError:
+            return AppendOutcome.ASSIGNED
+        except EtcdError as error:
+            logger.warning("the outcome of the append at index=%d is unknown: %s", index, error)
+            return AppendOutcome.UNKNOWN
+        return AppendOutcome.COMMITTED if is_committed else AppendOutcome.ASSIGNED
+
+    def _record_commit(self, body: Round, times: _CloseTimes) -> None:
+        now = time.monotonic()
+        if self._follower.state.round_index <= body.round_index + 1:
+            # Not in the past, or the next close would take a slow commit for an outage.
+            self._follower.clock.set_close_time(body.round_index + 1, max(times.next_close_time, now))
         fields = {
             "round_index": body.round_index,
             "version": body.step.version if body.step else None,
             "pause_reason": body.pause_reason,
             "row_count": body.row_count,
-            "pull_seconds": round(pull_end_time - start_time, 4),
-            "step_seconds": round(step_end_time - pull_end_time, 4),
-            "close_to_commit_seconds": round(time.monotonic() - close_time, 4),
+            "pull_seconds": round(times.pull_end_time - times.start_time, 4),
+            "step_seconds": round(times.step_end_time - times.pull_end_time, 4),
+            "close_to_commit_seconds": round(now - times.due_time, 4),
         }
         logger.info("committed a round", extra={"fields": fields})
-
-    async def _compute_round(self, candidates: list[Candidate]) -> tuple[State, RoundResult]:
-        timeout_seconds = max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                return await self._worker.close_round(candidates)
-        except TimeoutError as error:
-            raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
-
-    async def _commit_round(self, election: Election, parent: State, body: Round, start_time: float) -> bool:
-        """Append `body` after `parent`, or after later entries that cannot have changed it."""
-        follower, clock = self._follower, self._follower.clock
-        while election.is_leader:
-            later_entries = follower.archive.iterate_entries(parent.head_index + 1, follower.state.head_index)
-            if not all(isinstance(entry.body, Enrolment) for entry in later_entries):
-                return False
-            parent, now = follower.state, time.monotonic()
-            next_close_time = clock.choose_next_close_time(parent, start_time, now)
-            body = replace(body, next_close_seconds=(next_close_time - now) * parent.config.time_scale)
-            index = parent.head_index + 1
-            is_committed = await self._append_entry(election, index, create_entry(parent, body, time.time()))
-            # Whichever entry has the index, nothing can be built until the archive holds it.
-            while election.is_leader and not await follower.wait_for_index(index, ARCHIVE_TIMEOUT_SECONDS):
-                logger.warning("the archive has not reached index=%d", index)
-            if is_committed:
-                if follower.state.round_index <= body.round_index + 1:
-                    # Not in the past, or the next close would take a slow commit for an outage.
-                    clock.set_close_time(body.round_index + 1, max(next_close_time, time.monotonic()))
-                return True
-        return False
-
-    async def _append_entry(self, election: Election, index: int, entry: bytes) -> bool:
-        """Repeat an append with an unknown outcome. False means lost or, after a lost election, unknown."""
-        while election.is_leader:
-            try:
-                return await self._log.append(index, entry, APPEND_TIMEOUT_SECONDS)
-            except TrimmedError:
-                break
-            except EtcdError as error:
-                logger.warning("the outcome of the append at index=%d is unknown: %s", index, error)
-        return False

@@ -4,14 +4,14 @@ import asyncio
 import hashlib
 import logging
 import sqlite3
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import numpy as np
-
+from fleetgrad.coordinator.commit import Action, PausingLearner, RoundCommit, commit_round, resume_commit
+from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.genesis import read_job
-from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import RoundResult, compute_round, create_step_context
+from fleetgrad.coordinator.rounds import create_step_context
 from fleetgrad.coordinator.state import State
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import FleetgradError
@@ -66,40 +66,47 @@ class _GuardedLearner:
             if self._failed_version != context.parent_version:
                 self._failed_version = context.parent_version
                 raise StepError(type(error).__name__) from error
-            row_count, block_size = batch.gradients.shape
-            return StepResult(
-                accepted=np.ones(row_count, bool),
-                delta=np.zeros(block_size, np.int32),
-                pause_reason=f"step_failed: {type(error).__name__}; see the learner's log",
-            )
+            cause = f"{type(error).__name__}; see the learner's log"
+            return PausingLearner(cause).compute_step(context, batch)
 
 
 class StepWorker:
     def __init__(self, archive_path: Path, learner: Learner) -> None:
+        self.archive_path = archive_path
         self._archive = open_replica_archive(archive_path)
         self._learner = _GuardedLearner(learner)
         self._executor = ThreadPoolExecutor(1, "step")
         self._preparation: asyncio.Future[None] | None = None
-        self._prepared_version: int | None = None
+        self._preparation_start_time = 0.0
+        self._prepared_key: tuple[int, int] | None = None
 
-    def start_preparation(self, version: int) -> None:
-        """Start the work that needs no gradients, unless it is running or done for `version`."""
+    @property
+    def preparation_seconds(self) -> float:
+        """For how long the current preparation has run, or 0 if none is running."""
+        is_running = self._preparation is not None and not self._preparation.done()
+        return time.monotonic() - self._preparation_start_time if is_running else 0.0
+
+    def start_preparation(self, state: State) -> None:
+        """Start the work that needs no gradients, unless it is running or done for `state`."""
         if self._preparation is not None:
             if not self._preparation.done():
                 return
             self._preparation.result()
-        if version != self._prepared_version:
-            self._prepared_version = version
+        if (key := (state.round_index, state.version)) != self._prepared_key:
+            self._prepared_key, self._preparation_start_time = key, time.monotonic()
             self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
 
     def _prepare_step(self) -> None:
         self._archive.refresh()
         self._learner.prepare_step(create_step_context(self._archive))
 
-    async def close_round(self, candidates: list[Candidate]) -> tuple[State, RoundResult]:
-        """Return the archive's latest state, and the round that is valid directly after it."""
-        return await asyncio.wrap_future(self._executor.submit(self._close_round, candidates))
+    def create_commit(self) -> RoundCommit:
+        return commit_round(self._archive, self._learner)
 
-    def _close_round(self, candidates: list[Candidate]) -> tuple[State, RoundResult]:
+    async def resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
+        """Run `commit` to its next action, on the archive's latest state."""
+        return await asyncio.wrap_future(self._executor.submit(self._resume_commit, commit, action_result))
+
+    def _resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         self._archive.refresh()
-        return self._archive.state, compute_round(self._archive, self._learner, candidates)
+        return resume_commit(commit, action_result)

@@ -1,4 +1,4 @@
-"""Replicas made of the real gateway, round logic and archive, around a modelled commit log."""
+"""Replicas made of the real gateway, commit state machine and archive, around a modelled commit log."""
 
 import math
 from collections.abc import Callable
@@ -7,12 +7,12 @@ from typing import Any, cast
 
 import numpy as np
 
+from fleetgrad.coordinator import commit
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import EntryBody
+from fleetgrad.coordinator.entries import EntryBody, Round
 from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import close_round
-from fleetgrad.coordinator.state import create_entry
+from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.simulation.faults.model.world import ROUND_SECONDS, World
@@ -20,6 +20,8 @@ from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
 
 SERVER_PRIVATE_KEY = bytes(range(32))
+_TIMEOUT_SECONDS = 5.0
+_ROLLBACKS_PER_FILTERED_ROW = 0.3
 
 
 class RandomLearner:
@@ -34,7 +36,11 @@ class RandomLearner:
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         world, (row_count, block_size) = self._world, batch.gradients.shape
         accepted = np.array([not world.draw_event(world.rates.filtering) for _ in range(row_count)])
-        return StepResult(accepted, np.frombuffer(world.rng.randbytes(block_size), np.int8).astype(np.int32))
+        delta = np.frombuffer(world.rng.randbytes(block_size), np.int8).astype(np.int32)
+        if world.draw_event(_ROLLBACKS_PER_FILTERED_ROW * world.rates.filtering):
+            version = world.rng.randint(0, context.parent_version + 1)  # the last one is invalid
+            return StepResult(accepted, delta, b"state", "return_fell", rollback_version=version)
+        return StepResult(accepted, delta)
 
 
 class _ArchiveReader:
@@ -105,25 +111,74 @@ class ModelReplica:
             return
         if self.has_quorum:
             self.update_archive(len(self._log))
-        state = self.archive.state
-        candidates = [
-            candidate
-            for replica in replicas
-            if replica.is_running and not self._world.draw_event(self._world.rates.loss)
-            for candidate in replica._gateway.list_candidates(state.slot_span, state.active_block)
-        ]
-        self._world.call_soon(partial(self._close_round, state.round_index, state.active_block, candidates))
+        reader = _ArchiveReader(self.archive)
+        machine = commit.commit_round(cast(CommittedState, reader), self._learner)
+        _CommitDriver(self._world, self, replicas, reader, machine).resume_commit(None)
 
-    def _close_round(self, round_index: int, block_index: int, candidates: list[Candidate]) -> None:
-        state = self.archive.state
-        if self.is_running and (state.round_index, state.active_block) == (round_index, block_index):
-            self.propose_entry(lambda archive: close_round(archive, self._learner, candidates))
+    def list_candidates(self, state: State) -> list[Candidate]:
+        return self._gateway.list_candidates(state.slot_span, state.active_block) if self.is_running else []
 
     def propose_entry(self, create_body: Callable[[Archive], EntryBody]) -> None:
         """Send a compare-and-swap and never learn its result. It may be late, repeated or lost."""
         entry = create_entry(self.archive.state, create_body(self.archive), self._world.now)
-        self._world.send_datagram(entry, partial(self._append_entry, self.archive.head_index))
+        self._world.send_datagram(entry, partial(self.append_entry, self.archive.head_index + 1))
 
-    def _append_entry(self, parent_index: int, entry: bytes) -> None:
-        if self.has_quorum and len(self._log) == parent_index:
+    def append_entry(self, index: int, entry: bytes) -> commit.AppendOutcome:
+        if not self.has_quorum:
+            return commit.AppendOutcome.UNKNOWN
+        if len(self._log) == index - 1:
             self._log.append(entry)
+        is_committed = self._log[index - 1] == entry
+        return commit.AppendOutcome.COMMITTED if is_committed else commit.AppendOutcome.ASSIGNED
+
+
+class _CommitDriver:
+    """Performs the actions of the real commit state machine, with delays, losses and repetitions."""
+
+    def __init__(
+        self,
+        world: World,
+        replica: ModelReplica,
+        replicas: list[ModelReplica],
+        reader: _ArchiveReader,
+        machine: commit.RoundCommit,
+    ) -> None:
+        self._world, self._replica, self._reader, self._machine = world, replica, reader, machine
+        self._archive = replica.archive
+        self._unanswered_replicas = replicas
+
+    def resume_commit(self, action_result: object) -> None:
+        world, replica = self._world, self._replica
+        if not replica.is_running or replica.archive is not self._archive:
+            return  # the learner's process has ended
+        self._reader.state = self._archive.state
+        if replica.has_quorum and world.draw_event(world.rates.long_delay):
+            replica.update_archive(self._archive.head_index + 1)  # lookups are then ahead of the state
+        action = commit.resume_commit(self._machine, action_result)
+        if action is None or isinstance(action, Round):
+            return
+        result = self._perform_action(action)
+        if result is commit.AppendOutcome.UNKNOWN or result is False:
+            world.call_after(_TIMEOUT_SECONDS, partial(self.resume_commit, result))
+        else:
+            world.call_soon(partial(self.resume_commit, result))
+
+    def _perform_action(self, action: commit.Action) -> object:
+        world, replica = self._world, self._replica
+        match action:
+            case commit.PullCandidates(state) | commit.PullLateCandidates(state):
+                replicas = self._unanswered_replicas
+                self._unanswered_replicas = late = [r for r in replicas if world.draw_event(world.rates.loss)]
+                return [
+                    candidate for r in replicas if r not in late for candidate in r.list_candidates(state)
+                ]
+            case commit.ReadClock():
+                return commit.ClockReading(world.now, ROUND_SECONDS)
+            case commit.AppendEntry(index, data):
+                if not world.draw_event(world.rates.loss + world.rates.duplication):
+                    return replica.append_entry(index, data)
+                world.send_datagram(data, partial(replica.append_entry, index))
+                return commit.AppendOutcome.UNKNOWN
+            case commit.WaitForEntry(index):
+                replica.update_archive(index)
+                return self._archive.head_index >= index
