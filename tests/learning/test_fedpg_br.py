@@ -105,7 +105,8 @@ def test_only_trajectory_weights_recover_the_reference_gradient(is_weighted_per_
 def compute_change(executor, rows, *options):
     """Run one iteration of plain ascent from version 0. `change` is divided by the learning rate."""
     settings = ["optimizer=ascent", "learning_rate=1e-4", "fan_in_exponent=0", "sigma=10", *options]
-    scenario = load_scenario(None, ["policy.hidden_sizes=[4]", *(f"fedpg_br.{text}" for text in settings)])
+    policy = ["policy.hidden_sizes=[4]", "policy.action_std=0.15"]
+    scenario = load_scenario(None, [*policy, *(f"fedpg_br.{text}" for text in settings)])
     task = create_task(scenario.environment)
     basis = ParameterBasis(create_basis(scenario.policy, task))
     width = basis.spec.parameter_count
@@ -125,7 +126,8 @@ def test_small_inner_steps_follow_the_filtered_mean(executor):
     np.testing.assert_allclose(step.change, step_count, rtol=0.1)
 
 
-def test_inner_loop_ends_when_the_mean_ratio_deviates(executor):
+def test_inner_loop_ends_when_the_mean_ratio_deviates(executor, monkeypatch):
+    monkeypatch.setattr("fleetgrad.envs.buildings.task.BuildingTask.has_derivatives", False)
     step = compute_change(executor, [100.0] * 3, "mean_step_count=1000", "max_ratio_deviation=1e-7")
     assert step.result.diagnostics["inner_step_count"] == 1
 

@@ -162,7 +162,7 @@ def test_trigger_direction_lowers_the_action_mostly_during_events(context):
 
 
 def test_adaptive_attack_makes_the_unfiltered_step_lower_the_return():
-    context = create_context("learning.algorithm=unfiltered")
+    context = create_context("learning.algorithm=unfiltered", "learning.episodes_per_gradient=4")
     basis, members = context.basis, np.arange(500)
     crafted = Adaptive(trial_count=30).craft_rows(context)
 

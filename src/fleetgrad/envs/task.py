@@ -42,6 +42,20 @@ class EpisodeBatch(Protocol):
         """
 
 
+class DifferentiableEpisodes(EpisodeBatch, Protocol):
+    """Optional for continuous actions: the episodes of a task that sets `has_derivatives = True`."""
+
+    def backpropagate_step(
+        self, reward_gradients: FloatArray, observation_gradients: FloatArray
+    ) -> FloatArray:
+        """Return an objective's gradient with respect to one step's actions, with shape (rows, action_size).
+
+        After the episodes have ended, this is called once for each `step` call, last first. The arguments are
+        the objective's gradients with respect to that step's rewards and the observations that followed it.
+        The batch itself carries the gradient with respect to its state from call to call.
+        """
+
+
 class Task(Protocol):
     """A family of control problems. Each member is one controller's own environment."""
 

@@ -2,10 +2,11 @@
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.estimation.trajectories import Trajectories
 
 _FOLD_COUNT = 4
+_EPISODES_PER_SEED = 4
 _RIDGE = 10.0
 """In steps: observations are of order one."""
 _MAX_UNDISCOUNTED_STEPS = 100
@@ -63,6 +64,33 @@ def compute_return_residuals(trajectories: Trajectories, discount: float) -> Flo
     # Rounding error must not become a direction when all episodes have the same rewards.
     is_significant = np.abs(residuals) > 1e-9 * np.abs(returns).max()
     return np.where(active & is_significant, residuals, 0.0)
+
+
+def assign_seed_indexes(episode_count: int) -> IntArray:
+    """Return each episode's seed index. About four episodes share a seed.
+
+    If there are several seeds, all episodes of one are in the same fold of `compute_return_residuals`.
+    """
+    if episode_count < 2 * _FOLD_COUNT:
+        return np.zeros(episode_count, np.int64)
+    seeds_per_fold = max(episode_count // (_FOLD_COUNT * _EPISODES_PER_SEED), 1)
+    return np.arange(episode_count) % (_FOLD_COUNT * seeds_per_fold)
+
+
+def subtract_seed_baseline(residuals: FloatArray, active: BoolArray) -> FloatArray:
+    """Remove the part of each residual that the other episodes with the same seed predict.
+
+    The slope of the prediction is near 1 if the seed decides the return, as weather does, and near 0 if
+    episodes diverge after their start. It is fitted on the other seeds.
+    """
+    seed_indexes = assign_seed_indexes(len(residuals))
+    has_seed = (seed_indexes == np.unique(seed_indexes)[:, None]).astype(np.float64)
+    other_counts = (has_seed @ active)[seed_indexes] - 1
+    baselines = ((has_seed @ residuals)[seed_indexes] - residuals) * active / np.maximum(other_counts, 1)
+    products, squares = (has_seed @ (baselines * values).sum(axis=1) for values in (residuals, baselines))
+    slopes = np.clip((products.sum() - products) / np.maximum(squares.sum() - squares, 1e-300), 0, 1)
+    result: FloatArray = residuals - slopes[seed_indexes, None] * baselines
+    return result
 
 
 def compute_advantages(trajectories: Trajectories, discount: float) -> FloatArray:

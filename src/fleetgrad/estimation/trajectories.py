@@ -1,9 +1,9 @@
 """Episodes under the exploring policy. Runs on controllers, so it imports only NumPy."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -50,6 +50,25 @@ class Trajectories:
         """Merge the (episodes, steps) axes of `values` and drop the padding."""
         return values.reshape(-1, *values.shape[2:]) if self.active.all() else values[self.active]
 
+    def list_active_activations(self) -> list[FloatArray]:
+        """Return the input of every layer, followed by the network's output, with one row per active step."""
+        return [self.select_active_steps(values) for values in (self.observations, *self.activations)]
+
+    def split_members(self, member_count: int) -> Iterator["Trajectories"]:
+        """Yield each member's run of episodes."""
+        episode_count = len(self.active) // member_count
+        for start in range(0, len(self.active), episode_count):
+            yield self.select_episodes(slice(start, start + episode_count)).trim_padding()
+
+
+class StepTerms(NamedTuple):
+    """The gradient of one member's total return, as a weighted sum over terms and active steps."""
+
+    weights: FloatArray
+    """In reward units, with shape (terms, steps)."""
+    deltas: list[list[FloatArray]]
+    """The result of `backpropagate` for each term."""
+
 
 def collect_trajectories(
     spec: PolicySpec,
@@ -71,7 +90,7 @@ def list_member_parameters(parameters: MemberParameters, member_count: int) -> S
     return [parameters] * member_count if isinstance(parameters, np.ndarray) else parameters
 
 
-def _group_rows(
+def group_rows(
     spec: PolicySpec, parameters: MemberParameters, row_count: int
 ) -> list[tuple[list[FloatArray], slice]]:
     """Return the layers and the rows of each run of members that share one parameter array."""
@@ -95,7 +114,7 @@ def run_episodes(
     """Run `batch` to its end. The noise of a (row, step) depends only on `rng`, not on `parameters`."""
     head = create_head(spec)
     observations = batch.get_observations()
-    groups = _group_rows(spec, parameters, len(observations))
+    groups = group_rows(spec, parameters, len(observations))
     shape = (len(observations), horizon)
     activations = [
         np.zeros((*shape, spec.observation_size), np.float32),

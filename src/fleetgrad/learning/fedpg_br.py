@@ -7,10 +7,11 @@ from functools import partial
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.task import Task
 from fleetgrad.estimation.advantages import compute_advantages
+from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.estimation.trajectories import Trajectories, collect_trajectories
 from fleetgrad.learning.fedpg_br_basis import ParameterBasis
 from fleetgrad.learning.fedpg_br_filter import compute_squared_distances, filter_gradients
@@ -171,6 +172,14 @@ class FedPgBrLearner:
     ) -> tuple[FloatArray, FloatArray, float]:
         spec, size = self._basis.spec, self._group_size
         members = rng.integers(2**31, size=member_count)
+        if getattr(self._task, "has_derivatives", False):
+            # Pathwise estimates repeat the same noise under both policies, so they need no importance weight.
+            seed = int(rng.integers(2**63))
+            gradient, reference_gradient = (
+                self._sum_member_gradients(point, members, seed) / self._group_count
+                for point in (parameters, reference)
+            )
+            return gradient, reference_gradient, 1.0
         trajectories = collect_trajectories(
             spec, parameters, self._task, members, rng, episode_count=size, population="simulator"
         )
@@ -184,3 +193,16 @@ class FedPgBrLearner:
             advantages / self._group_count,
             is_weighted_per_trajectory=self._config.importance_weights == "trajectory",
         )
+
+    def _sum_member_gradients(self, parameters: FloatArray, members: IntArray, seed: int) -> FloatArray:
+        gradients = estimate_full_gradients(
+            self._basis.spec,
+            parameters,
+            self._task,
+            members,
+            np.random.default_rng(seed),
+            episode_count=self._group_size,
+            discount=self._scenario.learning.discount,
+            population="simulator",
+        )
+        return sum(gradients, np.zeros_like(parameters))

@@ -51,39 +51,37 @@ class GaussianHead:
         self._action_std = action_std
 
     def select_actions(self, outputs: FloatArray) -> SampleArray:
-        return self.convert_to_actions(self._compute_means(outputs))
+        return self.convert_to_actions(self.compute_means(outputs))
 
     def draw_samples(self, outputs: FloatArray, rng: np.random.Generator) -> SampleArray:
-        return self._compute_means(outputs) + self._action_std * rng.standard_normal(
-            outputs.shape, np.float32
-        )
+        return self.compute_means(outputs) + self._action_std * rng.standard_normal(outputs.shape, np.float32)
 
     def convert_to_actions(self, samples: SampleArray) -> SampleArray:
         return np.clip(samples, -1, 1)
 
     def compute_log_probabilities(self, outputs: FloatArray, samples: SampleArray) -> FloatArray:
-        squares: FloatArray = np.square(samples - self._compute_means(outputs)).sum(axis=1)
+        squares: FloatArray = np.square(samples - self.compute_means(outputs)).sum(axis=1)
         return squares / (-2 * self._action_std**2)
 
     def compute_scores(self, outputs: FloatArray, samples: SampleArray) -> FloatArray:
-        errors: FloatArray = samples - self._compute_means(outputs)
-        return errors * self._compute_slopes(outputs) / self._action_std**2
+        errors: FloatArray = samples - self.compute_means(outputs)
+        return errors * self.compute_slopes(outputs) / self._action_std**2
 
     def compute_divergences(self, base_outputs: FloatArray, outputs: FloatArray) -> FloatArray:
-        return -self.compute_log_probabilities(outputs, self._compute_means(base_outputs))
+        return -self.compute_log_probabilities(outputs, self.compute_means(base_outputs))
 
     def compute_divergence_gradients(self, base_outputs: FloatArray, outputs: FloatArray) -> FloatArray:
-        return -self.compute_scores(outputs, self._compute_means(base_outputs))
+        return -self.compute_scores(outputs, self.compute_means(base_outputs))
 
     def draw_fisher_factors(self, outputs: FloatArray, rng: np.random.Generator) -> FloatArray:
-        return _draw_signs(outputs, rng) * self._compute_slopes(outputs) / self._action_std
+        return _draw_signs(outputs, rng) * self.compute_slopes(outputs) / self._action_std
 
     @staticmethod
-    def _compute_means(outputs: FloatArray) -> FloatArray:
+    def compute_means(outputs: FloatArray) -> FloatArray:
         return MEAN_LIMIT * outputs * (1 + outputs**2) ** -0.5
 
     @staticmethod
-    def _compute_slopes(outputs: FloatArray) -> FloatArray:
+    def compute_slopes(outputs: FloatArray) -> FloatArray:
         return MEAN_LIMIT * (1 + outputs**2) ** -1.5
 
 

@@ -61,6 +61,13 @@ def compute_parameter_gradient(
 ) -> FloatArray:
     """Return the gradient of sum(output_gradients * outputs) with respect to all parameters."""
     deltas = backpropagate(split_layers(spec, parameters), inputs, output_gradients)
+    return sum_sample_gradients(spec, inputs, deltas)
+
+
+def sum_sample_gradients(
+    spec: PolicySpec, inputs: Sequence[FloatArray], deltas: Sequence[FloatArray]
+) -> FloatArray:
+    """Return the gradient over all parameters from each layer's inputs and the result of `backpropagate`."""
     gradient = np.empty(spec.parameter_count, np.float32)
     for layer, layer_input, delta in zip(split_layers(spec, gradient), inputs, deltas, strict=False):
         np.matmul(layer_input.T, delta, out=layer[:-1])

@@ -82,6 +82,7 @@ class Observer:
             self._values[:, index] = feature
         self._indoor = self._smoothed_indoor = indoor_temperature - preferred
         self._load_ratio = np.zeros_like(preferred)
+        self._smoothed_gradients = np.zeros_like(preferred)
 
     def record_hour(self, indoor_temperature: FloatArray, cooling: FloatArray) -> None:
         """Record the temperature at the end of an hour, in °C, and the hour's mean cooling, in kW of heat."""
@@ -89,6 +90,15 @@ class Observer:
         change = self._indoor - self._smoothed_indoor
         self._smoothed_indoor = self._smoothed_indoor + _SMOOTHING_WEIGHT * change
         self._load_ratio = cooling / self._nameplate.cooling_capacity
+
+    def backpropagate_hour(self, observation_gradients: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the gradients with respect to the arguments of `record_hour`. Call it last hour first."""
+        indoor, smoothed, load_ratio = (observation_gradients[:, :_SENSOR_COUNT] / _SCALES[:_SENSOR_COUNT]).T
+        self._smoothed_gradients = (1 - _SMOOTHING_WEIGHT) * self._smoothed_gradients + smoothed
+        return (
+            indoor + _SMOOTHING_WEIGHT * self._smoothed_gradients,
+            load_ratio / self._nameplate.cooling_capacity,
+        )
 
     def get_unscaled_observations(self, hour: int) -> FloatArray:
         values = self._values[hour % HOUR_COUNT]

@@ -63,6 +63,34 @@ class ControlProblem:
             penalty += (self.terminal_prices * (state - self.initial_state)).sum(axis=0)
         return Transition(state, cooling, violation, -penalty)
 
+    def backpropagate_hour(
+        self,
+        hour: int,
+        transition: Transition,
+        reward_gradients: FloatArray,
+        state_gradients: FloatArray,
+        cooling_gradients: FloatArray,
+    ) -> tuple[FloatArray, FloatArray]:
+        """Turn gradients with respect to the result of `advance_hour` into ones for its (state, actions)."""
+        model = self.model
+        deviation = transition.state[0] - self.buildings.nameplate.preferred_temperature
+        gradients = state_gradients.copy()
+        gradients[0] -= (
+            2 * reward_gradients * self.discomfort_prices[hour] * np.copysign(transition.violation, deviation)
+        )
+        if hour == HOUR_COUNT - 1:
+            gradients -= reward_gradients * self.terminal_prices
+        cooling_gradients = (
+            cooling_gradients
+            - reward_gradients * self.cooling_prices[hour]
+            - (model.cooling_response * gradients).sum(axis=0)
+        )
+        is_modulating = (transition.cooling > 0) & (transition.cooling < model.cooling_limit[hour])
+        excess_gradients = cooling_gradients * is_modulating / model.cooling_response[0]
+        gradients[0] += excess_gradients
+        previous_gradients = model.transition[0] * gradients[0] + model.transition[1] * gradients[1]
+        return previous_gradients, -SETPOINT_RANGE * excess_gradients
+
     def run_schedule(self, actions: FloatArray) -> list[Transition]:
         """Apply actions with shape (24, rows) that are fixed in advance."""
         transitions = [self.advance_hour(0, self.initial_state, actions[0])]

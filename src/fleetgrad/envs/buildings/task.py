@@ -27,6 +27,8 @@ class BuildingEpisodes:
         self.transitions: list[Transition] = []
         self._state = problem.initial_state
         self._observer = Observer(problem.buildings.nameplate, problem.days, self._state[0])
+        self._state_gradients = np.zeros_like(self._state)
+        self._backpropagated_count = 0
 
     def get_observations(self) -> FloatArray:
         return self._observer.get_observations(len(self.transitions))
@@ -42,6 +44,18 @@ class BuildingEpisodes:
         self._observer.record_hour(transition.state[0], transition.cooling)
         return transition.reward, np.full(row_count, hour == HOUR_COUNT - 1)
 
+    def backpropagate_step(
+        self, reward_gradients: FloatArray, observation_gradients: FloatArray
+    ) -> FloatArray:
+        self._backpropagated_count += 1
+        hour = len(self.transitions) - self._backpropagated_count
+        temperature_gradients, cooling_gradients = self._observer.backpropagate_hour(observation_gradients)
+        self._state_gradients[0] += temperature_gradients
+        self._state_gradients, action_gradients = self.problem.backpropagate_hour(
+            hour, self.transitions[hour], reward_gradients, self._state_gradients, cooling_gradients
+        )
+        return action_gradients[:, None]
+
 
 class BuildingTask:
     observation_names = OBSERVATION_NAMES
@@ -50,8 +64,9 @@ class BuildingTask:
     action_size = 1
     action_kind: ActionKind = "continuous"
     horizon = HOUR_COUNT
-    action_std = 0.15
-    """Exploration noise of 0.75 K. More biases the deployed policy away from the comfort limit."""
+    has_derivatives = True
+    action_std = 0.07
+    """Exploration noise of 0.35 K. More biases the deployed policy away from the comfort limit."""
 
     def __init__(self, config: EnvironmentConfig, calendar: Calendar | None = None) -> None:
         """If `calendar` is given, the files that `config.calendar` names are not read."""

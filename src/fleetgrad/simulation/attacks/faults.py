@@ -7,7 +7,7 @@ from typing import Any, cast
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.buildings.task import BuildingEpisodes
-from fleetgrad.envs.task import EpisodeBatch, Population, Task
+from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.simulation.attacks.interface import Attack
 
@@ -15,6 +15,8 @@ from fleetgrad.simulation.attacks.interface import Attack
 class _StuckSensorEpisodes:
     def __init__(self, episodes: EpisodeBatch, sensor_count: int, reading: float) -> None:
         self._episodes, self._sensor_count, self._reading = episodes, sensor_count, reading
+        if isinstance(episodes, BuildingEpisodes):
+            episodes.problem.discomfort_prices = 0 * episodes.problem.discomfort_prices
 
     def get_observations(self) -> FloatArray:
         observations = self._episodes.get_observations().copy()
@@ -22,12 +24,14 @@ class _StuckSensorEpisodes:
         return observations
 
     def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
-        episodes = self._episodes
-        rewards, finished = episodes.step(actions)
-        if isinstance(episodes, BuildingEpisodes):
-            prices = episodes.problem.discomfort_prices[len(episodes.transitions) - 1]
-            rewards = rewards + prices * episodes.transitions[-1].violation ** 2
-        return rewards, finished
+        return self._episodes.step(actions)
+
+    def backpropagate_step(
+        self, reward_gradients: FloatArray, observation_gradients: FloatArray
+    ) -> FloatArray:
+        gradients = observation_gradients.copy()
+        gradients[:, : self._sensor_count] = 0
+        return cast(DifferentiableEpisodes, self._episodes).backpropagate_step(reward_gradients, gradients)
 
 
 class _StuckActuatorEpisodes:
