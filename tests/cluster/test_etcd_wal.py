@@ -2,7 +2,9 @@
 
 import struct
 
-from fleetgrad.storage.etcd_wal import LogPosition, WalReader, _update_checksum
+import google_crc32c
+
+from fleetgrad.storage.etcd_wal import LogPosition, WalReader
 
 
 def encode_varint(value):
@@ -25,7 +27,7 @@ def create_state(term, commit_index):
 def encode_segment(*records):
     frames, checksum = b"", 0
     for record_type, data in (create_record(4), *records):
-        checksum = _update_checksum(checksum, data)
+        checksum = google_crc32c.extend(checksum, data)
         record = bytes([8, record_type, 16]) + encode_varint(checksum)
         record += b"\x1a" + encode_varint(len(data)) + data if data else b""
         padding_bytes = -len(record) % 8
@@ -38,10 +40,6 @@ def write_segment(directory, number, content):
     path = directory / "member" / "wal" / f"{number:016x}-{0:016x}.wal"
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(content + bytes(4096))
-
-
-def test_checksum_is_crc32c():
-    assert _update_checksum(_update_checksum(0, b"1234"), b"56789") == 0xE3069283
 
 
 def test_position_follows_overwrites_new_segments_and_snapshots(tmp_path):
@@ -58,6 +56,16 @@ def test_position_follows_overwrites_new_segments_and_snapshots(tmp_path):
     records = [create_state(3, 300), create_record(5, 9000, 4), create_state(4, 9000)]
     write_segment(tmp_path, 1, encode_segment(*records))
     assert reader.read_position() == LogPosition(4, 9000, (4, 9000))
+
+
+def test_log_ends_before_a_torn_or_corrupt_entry(tmp_path):
+    records = [create_entry(2, 100), create_state(2, 100)]
+    content = encode_segment(*records, create_entry(2, 101, b"x" * 5000), create_entry(2, 102))
+    term_offset = content.index(b"\x10\x02\x18" + encode_varint(101)) + 1
+    for offset in (term_offset, term_offset + 2, term_offset + 4000):
+        for damaged in (content[: offset + 1], content[:offset] + b"\x7f" + content[offset + 1 :]):
+            write_segment(tmp_path, 0, damaged)
+            assert WalReader(tmp_path).read_position() == LogPosition(2, 100, (2, 100))
 
 
 def test_torn_or_corrupt_state_never_raises_the_position(tmp_path):
