@@ -4,12 +4,21 @@ groups:
   - name: fleetgrad
     rules:
       - alert: FleetgradNoQuorum
-        expr: max by (job) (fleetgrad_has_quorum) == 0
+        # A replica that does not answer has no fleetgrad_has_quorum series, so `up` supplies its 0.
+        expr: max by (job) (fleetgrad_has_quorum or 0 * up{job=~"fleetgrad.*"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No replica reaches a majority. Every agent is refused.
+          summary: No replica reports a majority. No agent is served.
           runbook: docs/runbook.md#fleetgradnoquorum
+
+      - alert: FleetgradNotMonitored
+        expr: absent(up{job=~"fleetgrad.*"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus has no fleetgrad target, so no other alert can fire.
+          runbook: docs/runbook.md#fleetgradnotmonitored
 
       - alert: FleetgradReplicaDown
         expr: up{job=~"fleetgrad.*"} == 0

@@ -25,13 +25,27 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[200m])', eval_time: 200m, exp_samples: []}
 
+  - name: all replicas stop answering, and then their targets disappear
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fleetgrad", instance="a"}', values: 1x9 0x9 stale}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad", instance="a"}', values: 1x9 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 11m
+        exp_samples: [{labels: '{alertname="FleetgradNoQuorum"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 23m
+        exp_samples: [{labels: '{alertname="FleetgradNotMonitored"}', value: 1}]
+
   - name: one fault per job
     interval: 1m
     input_series:
       - {series: 'fleetgrad_has_quorum{job="fleetgrad-a"}', values: 0x1500}
       - {series: 'fleetgrad_ready{job="fleetgrad-a"}', values: 0x1500}
       - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad-a"}', values: 0+60x1500}
-      - {series: 'up{job="fleetgrad-b"}', values: 0x1500}
+      - {series: 'up{job="fleetgrad-b", instance="a"}', values: 0x1500}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad-b", instance="b"}', values: 1x1500}
       - {series: 'fleetgrad_has_quorum{job="fleetgrad-c"}', values: 1x1500}
       - {series: 'fleetgrad_ready{job="fleetgrad-c"}', values: 0x1500}
       - {series: 'fleetgrad_has_quorum{job="fleetgrad-d"}', values: 1x1500}

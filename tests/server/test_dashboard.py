@@ -119,4 +119,4 @@ def test_every_alert_has_a_runbook_entry_and_a_rule_test():
     names = re.findall(r"alert: (\w+)", rules)
     assert re.findall(r"runbook\.md#(\w+)", rules) == [name.lower() for name in names]
     assert re.findall(r"^## (Fleetgrad\w+)", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE) == names
-    assert re.findall(r'alertname="(\w+)"', (ROOT / "deploy/alerts/tests.yml").read_text()) == names
+    assert set(re.findall(r'alertname="(\w+)"', (ROOT / "deploy/alerts/tests.yml").read_text())) == set(names)
