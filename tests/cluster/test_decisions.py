@@ -14,7 +14,7 @@ from fleetgrad.server.cluster.maintenance import compute_trim_index
 from fleetgrad.server.cluster.markers import Marker, MarkerStore, Progress
 from fleetgrad.server.cluster.recovery import Action, decide_start
 from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole, ReplicaReport
-from fleetgrad.server.cluster.verification import judge_database
+from fleetgrad.server.cluster.verification import classify_database
 from fleetgrad.storage.etcd_wal import LogPosition
 
 ARCHIVE = ArchiveStatus(head_index=100, head_hash=b"hash", trim_index=50)
@@ -97,8 +97,8 @@ UNVERIFIED, VERIFIED, DAMAGED = DatabaseState.UNVERIFIED, DatabaseState.VERIFIED
         (VERIFIED, [(VERIFIED, False), (VERIFIED, False)], 2, DAMAGED),
     ],
 )
-def test_database_is_believed_only_with_a_majority(state, comparisons, majority_count, expected):
-    assert judge_database(state, comparisons, majority_count) is expected
+def test_database_is_verified_only_with_a_majority(state, comparisons, majority_count, expected):
+    assert classify_database(state, comparisons, majority_count) is expected
 
 
 DISKS = st.tuples(st.none() | st.tuples(st.integers(1, 3), st.integers(5, 9)), st.booleans())

@@ -1,6 +1,9 @@
 """No committed entry is lost or rewritten, whatever disk a replica returns with."""
 
 import asyncio
+import base64
+import hashlib
+import json
 import os
 import random
 import re
@@ -14,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import load_replica_config
+from fleetgrad.server.cluster.connections import create_session
 from fleetgrad.server.cluster.creation import move_replica
 from fleetgrad.server.cluster.etcd_command import build_etcd_command
 from fleetgrad.server.cluster.launcher import get_log_path
@@ -22,7 +26,14 @@ from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 from fleetgrad.storage.etcd_binary import find_etcd_binary
-from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, overwrite_bytes, read_archive, wait_until
+from tests.cluster.harness import (
+    RETAINED_ENTRY_COUNT,
+    TIMEOUT_SECONDS,
+    StorageCluster,
+    overwrite_bytes,
+    read_archive,
+    wait_until,
+)
 
 pytestmark = pytest.mark.cluster
 
@@ -131,7 +142,6 @@ def test_member_with_a_corrupt_file_is_replaced(cluster, target):
     cluster.wait_for_trim()
     member_id, config = cluster.get_member_id(B), cluster.configs[B]
     database_path = config.etcd_path / "member" / "snap" / "db"
-    database_bytes = cluster.fetch_reports()[B].etcd_database_bytes
     cluster.stop_replicas(B)
     (wal_path,) = config.etcd_path.glob("member/wal/*.wal")
     match target:
@@ -142,12 +152,39 @@ def test_member_with_a_corrupt_file_is_replaced(cluster, target):
         case "database":
             overwrite_bytes(database_path, 0, NOISE)
         case "database_end":
-            os.truncate(database_path, database_bytes - 4096)
+            os.truncate(database_path, database_path.read_bytes().index(cluster.committed[-1]))
         case "marker":
             overwrite_bytes(config.data_path / "marker.json", 0, NOISE)
     cluster.start_replica(B)
     cluster.assert_recovered()
     assert cluster.get_member_id(B) != member_id
+
+
+@pytest.mark.fault
+def test_member_that_lost_the_last_page_of_its_database_serves_a_complete_one(cluster):
+    """If that page was free and etcd has written it again, the member is intact and need not be replaced."""
+    cluster.commit_entries(50, size=1000)
+    cluster.wait_for_trim()
+    config = cluster.configs[B]
+    path = config.etcd_path / "member" / "snap" / "db"
+    database_bytes = cluster.fetch_reports()[B].etcd_database_bytes
+    cluster.stop_replicas(B)
+    os.truncate(path, database_bytes - 4096)
+    cluster.start_replica(B)
+    cluster.wait_until_ready()
+
+    async def fetch_snapshot():
+        url = config.format_local_url(config.address.etcd_client_port) + "/v3/maintenance/snapshot"
+        async with create_session(config) as session, session.post(url, data=b"{}") as response:
+            lines = (await response.read()).splitlines()
+        return b"".join(base64.b64decode(json.loads(line)["result"]["blob"]) for line in lines)
+
+    snapshot = asyncio.run(fetch_snapshot())
+    assert hashlib.sha256(snapshot[:-32]).digest() == snapshot[-32:]
+    first_index = len(cluster.committed) - RETAINED_ENTRY_COUNT + 1
+    entries = cluster.call_log(B, lambda log: log.read_entries(first_index, RETAINED_ENTRY_COUNT))
+    assert entries == cluster.committed[first_index - 1 :]
+    cluster.assert_recovered()
 
 
 def lose_head_key(cluster, name):

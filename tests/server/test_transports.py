@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
@@ -174,5 +175,27 @@ def test_udp_reply_leaves_from_the_address_that_the_request_reached(listen_host)
                     client.sendto(b"request", (host, port))
                     reply = await asyncio.wait_for(loop.sock_recvfrom(client, 100), 60)
                     assert reply == (b"request", (host, port))
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.skipif(
+    not Path("/proc/net/if_inet6").exists() or not Path("/proc/net/if_inet6").read_text(),
+    reason="no IPv6 address",
+)
+@pytest.mark.parametrize("listen_host", ["0.0.0.0", "::"])
+def test_wildcard_host_serves_both_families_and_reports_unmapped_addresses(listen_host):
+    def send_client_host(datagram, host, send, has_connection):
+        send([host.encode()])
+
+    async def run_test():
+        port, loop = find_free_port(socket.SOCK_DGRAM), asyncio.get_running_loop()
+        async with run_in_background(serve_udp(listen_host, port, send_client_host)):
+            await asyncio.sleep(0)
+            for family, host in ((socket.AF_INET, HOST), (socket.AF_INET6, "::1")):
+                with socket.socket(family, socket.SOCK_DGRAM) as client:
+                    client.setblocking(False)
+                    client.sendto(b"request", (host, port))
+                    assert await asyncio.wait_for(loop.sock_recv(client, 100), 60) == host.encode()
 
     asyncio.run(run_test())

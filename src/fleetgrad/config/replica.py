@@ -10,6 +10,7 @@ from fleetgrad.errors import InputError
 
 REPLICA_COUNTS = (3, 5)
 MAX_GATEWAY_WORKER_COUNT = 32
+WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 ReplicaName = Annotated[str, msgspec.Meta(pattern="^[a-z][a-z0-9-]{0,31}$")]
@@ -100,7 +101,7 @@ class ReplicaConfig(Section, frozen=True):
 
     def format_local_url(self, port: int, scheme: str = "https") -> str:
         """Return the URL at which a process of this replica reaches the replica's own `port`."""
-        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(self.listen_host, self.listen_host)
+        host = "127.0.0.1" if self.listen_host in WILDCARD_HOSTS else self.listen_host
         return format_url(host, port, scheme)
 
 

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.storage.etcd_client import (
+    MAX_RESPONSE_BYTES,
     EtcdClient,
     EtcdError,
     NoQuorumError,
@@ -36,7 +37,8 @@ MAX_ENTRY_BYTES = 1 << 20
 KEY_PREFIX = b"/fleetgrad/v1/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"
-_READ_TIMEOUT_SECONDS = 15.0  # A batch of the largest entries takes seconds.
+_PAGE_ENTRY_COUNT = MAX_RESPONSE_BYTES // MAX_ENTRY_BYTES - 1
+_READ_TIMEOUT_SECONDS = 5.0
 _END_INDEX = 10**19
 _CHECKSUM = struct.Struct("<I")
 
@@ -147,29 +149,32 @@ class CommitLog:
         Raises:
             TrimmedError, CorruptLogError, EtcdError
         """
-        response = await self.etcd.read_local(
-            build_get(_HEAD_KEY),
-            build_get(_encode_entry_key(first_index), _encode_entry_key(first_index + max_count)),
-            timeout_seconds=_READ_TIMEOUT_SECONDS,
-        )
-        pairs = response.get_pairs(1)
-        if first_index <= _decode_head(response.get_value(0)) and (
-            not pairs or pairs[0].key != _encode_entry_key(first_index)
-        ):
-            raise TrimmedError(f"the entry at first_index={first_index} is trimmed")
+        end_index = min(first_index + max_count, await self.read_head() + 1)
+        entries: list[bytes] = []
+        for page_index in range(first_index, end_index, _PAGE_ENTRY_COUNT):
+            indexes = range(page_index, min(page_index + _PAGE_ENTRY_COUNT, end_index))
+            entries += await self._read_page(indexes)
+        return entries
+
+    async def _read_page(self, indexes: range) -> list[bytes]:
+        operation = build_get(_encode_entry_key(indexes.start), _encode_entry_key(indexes.stop))
+        pairs = (await self.etcd.read_local(operation, _READ_TIMEOUT_SECONDS)).get_pairs(0)
+        if not pairs or pairs[0].key != _encode_entry_key(indexes.start):
+            raise TrimmedError(f"the entry at index={indexes.start} is trimmed")
         return [
             _verify_checksum(_encode_entry_key(index), pair.value)
-            for index, pair in enumerate(pairs, first_index)
+            for index, pair in enumerate(pairs, indexes.start)
         ]
+
+    async def read_head(self) -> int:
+        """Return the local member's head, which may lag. It is 0 before `initialize`."""
+        return _decode_head((await self.etcd.read_local(build_get(_HEAD_KEY))).get_value(0))
 
     async def read_bounds(self) -> LogBounds:
         """Return the local member's bounds, which may lag. Both are 0 before `initialize`."""
-        response = await self.etcd.read_local(
-            build_get(_HEAD_KEY),
-            build_get(_encode_entry_key(0), _encode_entry_key(_END_INDEX), limit=1, keys_only=True),
-        )
-        head_index = _decode_head(response.get_value(0))
-        pairs = response.get_pairs(1)
+        head_index = await self.read_head()
+        operation = build_get(_encode_entry_key(0), _encode_entry_key(_END_INDEX), limit=1, keys_only=True)
+        pairs = (await self.etcd.read_local(operation)).get_pairs(0)
         first_index = int(pairs[0].key.rpartition(b"/")[2]) if pairs else head_index + 1
         return LogBounds(min(first_index - 1, head_index), head_index)
 
@@ -180,4 +185,4 @@ class CommitLog:
     async def trim_entries(self, last_index: int) -> None:
         """Delete the entries up to `last_index`, which a majority of archives must have synced."""
         operation = build_delete(_encode_entry_key(0), _encode_entry_key(last_index + 1))
-        await self.etcd.call("kv/txn", {"success": [operation]}, dict)
+        await self.etcd.call("kv/deleterange", operation["request_delete_range"], dict)

@@ -10,9 +10,10 @@ from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
-_PACKAGE_SPECIFICATION = "etcd >=3.4,<3.7"
-_SUPPORTED_VERSION_PATTERN = re.compile(r"etcd Version: 3\.[456]\.")
+SUPPORTED_MINOR_VERSIONS = (4, 5, 6)
 """Earlier versions have no non-voting members, and 3.7 removed a flag that the supervisor passes."""
+
+_PACKAGE_SPECIFICATION = "etcd >=3.4,<3.7"
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +24,7 @@ async def find_etcd_binary() -> Path:
     Concurrent first calls from several processes install it once; the others block until it is done.
     """
     if executable := shutil.which("etcd"):
-        _check_version(executable)
+        read_minor_version(Path(executable))
         return Path(executable)
     cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fleetgrad"
     prefix = cache_directory / "etcd"
@@ -38,18 +39,20 @@ async def find_etcd_binary() -> Path:
     return prefix / "bin" / "etcd"
 
 
-def _check_version(executable: str) -> None:
-    """The supervisor would take the exits of an unsupported etcd for damage, and discard a valid log."""
+def read_minor_version(executable: Path) -> int:
+    """Raises FleetgradError unless the version is supported."""
     try:
         output = subprocess.run([executable, "--version"], capture_output=True, text=True)
     except OSError as error:
         raise FleetgradError(f"cannot run {executable}: {error}") from error
-    if not _SUPPORTED_VERSION_PATTERN.search(output.stdout):
+    match = re.search(r"etcd Version: 3\.(\d+)\.", output.stdout)
+    if match is None or int(match[1]) not in SUPPORTED_MINOR_VERSIONS:
         first_line = (output.stdout or output.stderr).partition("\n")[0]
         raise FleetgradError(
             f"{executable} --version prints {first_line!r}; expected version 3.4 to 3.6. "
             "Replace it, or remove it from PATH to use conda-forge's."
         )
+    return int(match[1])
 
 
 async def _install_etcd(prefix: Path) -> None:

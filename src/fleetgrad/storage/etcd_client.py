@@ -1,6 +1,7 @@
 """A client for the JSON gateway of one etcd member (versions 3.4 to 3.6).
 
 The gateway encodes bytes as Base64 and 64-bit integers as strings, and omits fields with default values.
+Over its quota, etcd 3.4 refuses every transaction, so what is needed to free space uses none.
 """
 
 import asyncio
@@ -18,7 +19,11 @@ Response = TypeVar("Response")
 Operation = dict[str, Any]
 
 REQUEST_TIMEOUT_SECONDS = 2.0
+MAX_RESPONSE_BYTES = 4 << 20
+"""The gateway of etcd 3.4.16 fails if a response is larger, before Base64."""
+
 _ABSENT_KEY = b"absent"
+_MAX_LISTED_KEY_COUNT = MAX_RESPONSE_BYTES // 128
 _RETRY_INTERVAL_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 10.0
 """Longer than etcd's own timeout for a proposal, which is 5 s and two election timeouts."""
@@ -45,7 +50,10 @@ class ResponseHeader(msgspec.Struct):
 
 
 class RangeResponse(msgspec.Struct):
+    header: ResponseHeader = msgspec.field(default_factory=ResponseHeader)
     kvs: list[KeyValue] = []
+    count: int = 0
+    """The keys in the range, including those beyond the request's limit."""
 
 
 class OperationResponse(msgspec.Struct):
@@ -105,11 +113,10 @@ def build_get(key: bytes, end_key: bytes = b"", limit: int = 0, keys_only: bool 
     return {"request_range": request}
 
 
-def build_list(revision: int = 0) -> Operation:
-    """Read all keys, without their values, at `revision`. The default is the current revision."""
-    return {
-        "request_range": {**build_get(b"\0", b"\0", keys_only=True)["request_range"], "revision": revision}
-    }
+def build_list(revision: int) -> Operation:
+    """Read the last keys at `revision`, without their values, and count all keys."""
+    request = build_get(b"\0", b"\0", _MAX_LISTED_KEY_COUNT, keys_only=True)["request_range"]
+    return {"request_range": {**request, "revision": revision, "sort_order": "DESCEND"}}
 
 
 def build_put(key: bytes, value: bytes) -> Operation:
@@ -137,17 +144,22 @@ class EtcdClient:
         self._response_seconds = deque([0.0], maxlen=3)
 
     async def read_local(
-        self, *operations: Operation, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+        self, operation: Operation, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> TransactionResponse:
-        """Run read operations atomically on this member's local state, without a quorum."""
-        return await self.call("kv/txn", {"success": operations}, TransactionResponse, timeout_seconds)
+        """Read this member's local state, without a quorum."""
+        response = await self.call("kv/range", operation["request_range"], RangeResponse, timeout_seconds)
+        return TransactionResponse(response.header, True, [OperationResponse(response)])
+
+    async def confirm_revision(self, timeout_seconds: float) -> int:
+        """Return a local revision that includes every write committed before this call."""
+        request = {"key": _ABSENT_KEY}
+        return (await self._propose_request("kv/deleterange", request, timeout_seconds)).header.revision
 
     async def read_confirmed(self, *operations: Operation, timeout_seconds: float) -> TransactionResponse:
         """Run read operations on a state that includes every write committed before this call.
 
         etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable read with stale data after a process
         pause. The delete below is never executed, but its presence sends the transaction through Raft.
-        Unlike a put, it is also accepted while etcd is over its quota.
         """
         comparison = build_comparison(_ABSENT_KEY, None)
         return await self.run_transaction(
@@ -161,14 +173,21 @@ class EtcdClient:
         on_failure: Sequence[Operation],
         timeout_seconds: float,
     ) -> TransactionResponse:
-        """Run an idempotent transaction, and return the first response of any attempt.
+        """The transaction must be idempotent. Raises NoQuorumError."""
+        request = {"compare": [comparison], "success": on_success, "failure": on_failure}
+        return await self._propose_request("kv/txn", request, timeout_seconds)
+
+    async def _propose_request(
+        self, path: str, request: dict[str, Any], timeout_seconds: float
+    ) -> TransactionResponse:
+        """Send a request through Raft, and return the first response of any attempt.
 
         etcd does not resend a proposal that it forwarded to a dead leader, so further attempts start at a
         short interval. Earlier attempts keep running, so that a slow cluster still answers one of them.
         Retries must not feed an overload (journal/cpu-starvation.md): the interval follows the recent
         response times, and no attempt is cancelled, which would cost another TLS handshake.
         """
-        body = msgspec.json.encode({"compare": [comparison], "success": on_success, "failure": on_failure})
+        body = msgspec.json.encode(request)
         interval_seconds = max(_RETRY_INTERVAL_SECONDS, 3 * min(self._response_seconds))
         interval_seconds += len(body) / _MIN_TRANSFER_BYTES_PER_SECOND
         loop = asyncio.get_running_loop()
@@ -180,7 +199,7 @@ class EtcdClient:
             start_time = loop.time()
             try:
                 response = await self._post(
-                    "kv/txn", body, TransactionResponse, max(timeout_seconds, _ATTEMPT_TIMEOUT_SECONDS)
+                    path, body, TransactionResponse, max(timeout_seconds, _ATTEMPT_TIMEOUT_SECONDS)
                 )
             except EtcdError as error:
                 last_error = str(error)

@@ -22,6 +22,8 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     """Identifies the database file that the archiver has open."""
     corrupt_read_time: float = -float("inf")
     """When a read from the local etcd member last failed its checksum, on this machine's monotonic clock."""
+    error: str = ""
+    """Why the last attempt to follow the log failed."""
 
 
 class ArchiverClient:

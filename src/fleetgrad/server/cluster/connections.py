@@ -12,8 +12,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress, ReplicaConfig
-from fleetgrad.errors import FleetgradError
 from fleetgrad.server.cluster.tls import create_client_context, create_internal_server_context
+from fleetgrad.server.sockets import bind_socket
 from fleetgrad.storage.commit_log import CommitLog
 from fleetgrad.storage.etcd_client import EtcdClient
 from fleetgrad.storage.etcd_gate import EtcdGate
@@ -29,7 +29,7 @@ def create_session(config: ReplicaConfig | AdministratorConfig) -> aiohttp.Clien
 
 
 def create_local_etcd_client(config: ReplicaConfig, session: aiohttp.ClientSession) -> EtcdClient:
-    """Return a client that answers only while the supervisor vouches for this replica's member."""
+    """Return a client that answers only while the supervisor has verified this replica's member."""
     url = config.format_local_url(config.address.etcd_client_port)
     return EtcdClient(session, url, EtcdGate(config.etcd_gate_path))
 
@@ -90,10 +90,7 @@ async def serve_routes(
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=ssl_context).start()
-        except OSError as error:
-            raise FleetgradError(f"cannot listen on {host} port={port}: {error}") from error
+        await web.SockSite(runner, bind_socket(host, port), ssl_context=ssl_context).start()
         yield
     finally:
         try:

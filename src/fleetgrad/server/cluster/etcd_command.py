@@ -1,22 +1,13 @@
-"""The command line of a replica's etcd member, and the resources that it needs."""
+"""The command line of a replica's etcd member."""
 
-import asyncio
 import os
-import shutil
-import socket
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
-import aiohttp
-
 from fleetgrad.config.replica import ReplicaConfig, format_url
 from fleetgrad.server.cluster.membership import format_peer_url
 from fleetgrad.server.cluster.tls import CERTIFICATE_FILE, PRIVATE_KEY_FILE, REPLICA_AUTHORITY_FILE
-from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
-from fleetgrad.storage.etcd_wal import SEGMENT_BYTES
-
-_MIN_FREE_BYTES = 2 * SEGMENT_BYTES + 16_000_000  # etcd preallocates the current and the next segment.
 
 
 def build_etcd_command(
@@ -65,29 +56,3 @@ def build_etcd_environment() -> dict[str, str]:
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
     }
-
-
-def find_missing_resource(config: ReplicaConfig) -> str:
-    """Return why etcd would fail whatever its directory holds, or an empty string."""
-    free_bytes = shutil.disk_usage(config.data_path).free
-    if free_bytes < _MIN_FREE_BYTES:
-        return (
-            f"the disk is full: free_bytes={free_bytes} in {config.data_path}; etcd needs {_MIN_FREE_BYTES}"
-        )
-    family = socket.AF_INET6 if ":" in config.listen_host else socket.AF_INET
-    for port in (config.address.etcd_client_port, config.address.etcd_peer_port):
-        try:
-            socket.create_server((config.listen_host, port), family=family).close()
-        except OSError as error:
-            return f"etcd cannot listen on port={port}: {error}"
-    return ""
-
-
-async def is_peer_port_responsive(config: ReplicaConfig, session: aiohttp.ClientSession) -> bool:
-    """etcd serves this port as soon as it has loaded its files, and its client port only with a quorum."""
-    url = config.format_local_url(config.address.etcd_peer_port) + "/version"
-    try:
-        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS), session.get(url):
-            return True
-    except (aiohttp.ClientError, OSError):
-        return False

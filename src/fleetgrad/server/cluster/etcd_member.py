@@ -13,15 +13,18 @@ import aiohttp
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.errors import FleetgradError
 from fleetgrad.server.cluster.archiver_client import ArchiverClient
 from fleetgrad.server.cluster.connections import create_etcd_client
-from fleetgrad.server.cluster.etcd_command import (
-    build_etcd_command,
-    build_etcd_environment,
+from fleetgrad.server.cluster.etcd_command import build_etcd_command, build_etcd_environment
+from fleetgrad.server.cluster.etcd_probes import (
+    fetch_cluster_version,
+    find_installation_fault,
     find_missing_resource,
-    is_peer_port_responsive,
+    find_version_conflict,
 )
 from fleetgrad.server.cluster.markers import Marker, MarkerStore
+from fleetgrad.server.cluster.member_hosts import replace_unresolvable_urls, restore_peer_urls
 from fleetgrad.server.cluster.membership import add_new_identity, adopt_identity, format_peer_url
 from fleetgrad.server.cluster.processes import ChildProcess
 from fleetgrad.server.cluster.recovery import (
@@ -39,13 +42,15 @@ from fleetgrad.server.cluster.reports import (
     fetch_replica_reports,
 )
 from fleetgrad.server.cluster.verification import DatabaseVerifier
-from fleetgrad.server.cluster.watchdog import Watchdog
+from fleetgrad.server.cluster.watchdog import ArchiveWatchdog, Watchdog
+from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
 from fleetgrad.storage.etcd_wal import WalReader
 
 _STEADY_POLL_SECONDS = 0.5
 _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
+_PROBE_INTERVAL_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +78,9 @@ class EtcdMember:
         self._marker_save_time = -float("inf")
         self._verifier = DatabaseVerifier(config, session, self._etcd)
         self._watchdog = Watchdog()
+        self._archive_watchdog = ArchiveWatchdog()
+        self._external_fault = ""
+        self._probe_time = -float("inf")
         self._catch_up_index = 0
         self._is_identity_adopted = False
         self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
@@ -81,8 +89,11 @@ class EtcdMember:
         while True:
             try:
                 state, detail = await self._run_step()
-            except (EtcdError, OSError) as error:
-                state, detail = self.report.state, str(error)
+            except (FleetgradError, OSError) as error:
+                if isinstance(error, CorruptLogError):
+                    self._verifier.set_state(DatabaseState.DAMAGED)
+                state = ReplicaState.CATCHING_UP if self._process.is_running else ReplicaState.WAITING
+                detail = str(error)
             if (state, detail) != (self.report.state, self.report.detail):
                 logger.info("state=%s %s", state, detail)
             self.report = replace(
@@ -94,10 +105,10 @@ class EtcdMember:
 
     async def _run_step(self) -> tuple[ReplicaState, str]:
         exit_code = self._process.reap()
-        if exit_code is not None and exit_code >= 0:
-            self._watchdog.record_failure()
         if exit_code is not None:
             self._mark_stopped()
+            if exit_code >= 0 and not find_missing_resource(self._config):
+                self._watchdog.record_failure()
         peers, status, archive = await asyncio.gather(
             fetch_replica_reports(self._session, self._config.peers),
             self._fetch_status(),
@@ -123,10 +134,23 @@ class EtcdMember:
             )
         if status is None or not status.leader:
             return ReplicaState.NO_QUORUM, ""
-        detail = await self._complete_catch_up(status, peers) or await self._verifier.verify_database(
-            self.report, peers
+        detail = (
+            await self._complete_catch_up(status, peers)
+            or await self._verifier.verify_database(self.report, peers)
+            or await self._find_stall(status)
         )
+        if self.report.is_verified_voter:
+            await restore_peer_urls(self._etcd, self._config, peers)
         return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
+
+    async def _find_stall(self, status: MemberStatus) -> str:
+        """Return why a verified voter cannot append or apply entries, or an empty string."""
+        if status.errors:
+            return (
+                f"etcd refuses writes until a majority of archivers run: {'; '.join(sorted(status.errors))}"
+            )
+        assert self.report.archive is not None
+        return self._archive_watchdog.find_delay(self.report.archive, await CommitLog(self._etcd).read_head())
 
     def _mark_stopped(self) -> None:
         self._wal = WalReader(self._config.etcd_path)
@@ -151,10 +175,10 @@ class EtcdMember:
         is_disk_replaced = saved.disk_id != known.disk_id and self._marker_save_time > -float("inf")
         marker = saved if is_disk_replaced else known
         marker = replace(marker, progress=merge_progress([self.report, *peers]))
-        defect = self._find_runtime_defect(peers)
+        defect = marker.defect or await self._find_runtime_defect(peers)
         if not self._process.is_running:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
-        marker = replace(marker, defect=marker.defect or defect)
+        marker = replace(marker, defect=defect)
         self.report = replace(self.report, marker=marker)
         if marker.defect and self._process.is_running:
             await self._stop_process()
@@ -164,7 +188,7 @@ class EtcdMember:
             with contextlib.suppress(OSError):
                 await self._save_marker(marker)
 
-    def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
+    async def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
         """Return evidence of corruption, but only while the others can replace this member.
 
         A cause that all replicas share, such as a broken etcd release, must not discredit all disks.
@@ -172,8 +196,23 @@ class EtcdMember:
         if not self._can_be_replaced(peers):
             return ""
         if self._watchdog.fails_repeatedly and not self._process.is_running:
-            return "" if find_missing_resource(self._config) else "etcd exits or hangs repeatedly"
+            return "" if await self._find_external_fault(peers) else "etcd exits or hangs repeatedly"
         return "etcd's database is damaged" if self._verifier.state is DatabaseState.DAMAGED else ""
+
+    async def _find_external_fault(self, peers: Sequence[ReplicaReport]) -> str:
+        """Return why etcd would fail whatever its directory holds, or an empty string."""
+        if time.monotonic() < self._probe_time:
+            return self._external_fault
+        fault = find_missing_resource(self._config) or await find_version_conflict(
+            self._binary, self._config, self._session, peers
+        )
+        if not fault and (self._watchdog.fails_repeatedly or self._external_fault):
+            fault = await find_installation_fault(self._binary, self._config, self._session)
+        if fault:
+            self._watchdog.clear_failures()
+            self._probe_time = time.monotonic() + _PROBE_INTERVAL_SECONDS
+        self._external_fault = fault
+        return fault
 
     def _can_be_replaced(self, peers: Sequence[ReplicaReport]) -> bool:
         has_quorum = sum(peer.has_quorum for peer in peers) >= self._config.majority_count
@@ -182,9 +221,9 @@ class EtcdMember:
     async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
         if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers)):
             logger.warning("stopping etcd: it has not joined the others' service in time")
-            self._watchdog.record_stall(
-                self.report, await is_peer_port_responsive(self._config, self._session)
-            )
+            peer_url = self._config.format_local_url(self._config.address.etcd_peer_port)
+            is_responsive = await fetch_cluster_version(self._session, peer_url) is not None
+            self._watchdog.record_stall(self.report, is_responsive)
             await self._stop_process()
 
     async def _stop_process(self) -> None:
@@ -198,11 +237,12 @@ class EtcdMember:
 
     async def _start_if_safe(self, peers: Sequence[ReplicaReport]) -> str:
         """Start etcd if that cannot lose a committed entry. Return the reason for the decision."""
-        if missing_resource := find_missing_resource(self._config):
-            self._watchdog.clear_failures()
-            return missing_resource
         action, reason = decide_start(self.report, peers, len(self._config.replicas))
-        if action is Action.WAIT or not self._process.may_start:
+        if action is Action.WAIT:
+            return find_missing_resource(self._config) or reason
+        if fault := await self._find_external_fault(peers):
+            return fault
+        if not self._process.may_start:
             return reason
         marker = replace(self.report.marker, defect="")
         cluster_state: Literal["new", "existing"] = "existing"
@@ -214,8 +254,9 @@ class EtcdMember:
             disk_ids = known_ids if marker.disk_id in known_ids else [r.marker.disk_id for r in reports]
             marker = replace(marker, founding_disk_ids=sorted(set(disk_ids)))
         elif action is Action.REJOIN:
-            reachable_names = [peer.name for peer in peers]
-            peer_urls = await add_new_identity(self._connect_to_quorum(peers), self._config, reachable_names)
+            etcd = self._connect_to_quorum(peers)
+            await replace_unresolvable_urls(etcd, self._config, peers)
+            peer_urls = await add_new_identity(etcd, self._config, [peer.name for peer in peers])
             self._watchdog.clear_failures()
             marker = replace(marker, founding_disk_ids=[])
         if action is not Action.RESUME:

@@ -8,12 +8,11 @@ from typing import NoReturn
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.archiver import Archiver
-from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES
-from fleetgrad.storage.etcd_client import EtcdError
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, CommitLog
+from fleetgrad.storage.etcd_client import EtcdError, MemberStatus
 
 _INTERVAL_SECONDS = 2.0
 _MIN_RECLAIMABLE_BYTES = 32 << 20
-_ALARM_CLEARING_BYTES = 1 << 30  # half of etcd's default quota
 
 logger = logging.getLogger(__name__)
 
@@ -28,12 +27,27 @@ def compute_trim_index(
 
 
 async def _trim_log(config: ReplicaConfig, archiver: Archiver) -> None:
-    """Ask the archivers themselves: a stored record would still vouch for a disk that is lost."""
+    """Ask the archivers themselves: a stored record would still count a disk that is lost."""
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in archiver.peers))
     archived_indexes = [status.head_index for status in (archiver.status, *statuses) if status]
     trim_index = compute_trim_index(archived_indexes, config.majority_count, config.retained_entry_count)
     if trim_index > archiver.status.trim_index:
         await archiver.log.trim_entries(trim_index)
+
+
+async def _reclaim_space(config: ReplicaConfig, log: CommitLog, status: MemberStatus) -> None:
+    """Defragment a database that is mostly unused, and clear a quota alarm once its backlog is trimmed."""
+    bounds = await log.read_bounds()
+    entry_count = bounds.head_index - bounds.trim_index
+    is_trimmed = entry_count <= config.retained_entry_count
+    alarmed_ids = await log.etcd.list_space_alarms() if status.errors and is_trimmed else []
+    # etcd updates `db_size_in_use` only after later writes.
+    live_bytes = min(status.db_size_in_use, entry_count * MAX_ENTRY_BYTES)
+    if alarmed_ids or status.db_size - live_bytes > max(_MIN_RECLAIMABLE_BYTES, live_bytes):
+        await log.etcd.defragment_database()
+    # A member that is still over its quota raises the alarm again at the next write.
+    for member_id in alarmed_ids:
+        await log.etcd.clear_space_alarm(member_id)
 
 
 async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
@@ -45,11 +59,6 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
         await asyncio.sleep(_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
         try:
             status = await etcd.get_status()
-            bounds = await archiver.log.read_bounds()
-            # etcd updates `db_size_in_use` only after later writes, which a quota alarm prevents.
-            live_bytes = min(status.db_size_in_use, (bounds.head_index - bounds.trim_index) * MAX_ENTRY_BYTES)
-            if status.db_size - live_bytes > max(_MIN_RECLAIMABLE_BYTES, live_bytes):
-                await etcd.defragment_database()
             revision, previous_revision = previous_revision, status.header.revision
             if status.leader == status.header.member_id:
                 await _trim_log(config, archiver)
@@ -57,8 +66,6 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
                     # Recorded first: etcd returns an error if the previous leader has compacted this far.
                     compacted_revision = revision
                     await etcd.compact_history(revision)
-                if status.errors and status.db_size < _ALARM_CLEARING_BYTES:
-                    for member_id in await etcd.list_space_alarms():
-                        await etcd.clear_space_alarm(member_id)
+            await _reclaim_space(config, archiver.log, status)
         except EtcdError as error:
             logger.debug("etcd maintenance is postponed: %s", error)

@@ -1,4 +1,4 @@
-"""Verifying an etcd member's key-value database against its peers, before the replica believes it.
+"""Verifying an etcd member's key-value database against its peers, before the replica uses it.
 
 etcd checksums its Raft log, but not the database to which it applies that log. With a damaged database, a
 member votes correctly and yet answers transactions differently from the others, which would fork the commit
@@ -8,6 +8,7 @@ log. So the replica's processes ignore their member until a majority has the sam
 import asyncio
 import time
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import aiohttp
 
@@ -15,7 +16,7 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.connections import create_etcd_client
 from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole, ReplicaReport
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
-from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, TransactionResponse, build_list
+from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, KeyValue, build_list
 from fleetgrad.storage.etcd_gate import EtcdGate
 
 _INTERVAL_SECONDS = 30.0
@@ -23,35 +24,44 @@ _TIMEOUT_SECONDS = 2.0
 _EMPTY_REVISION = 1
 
 
+class _Listing(NamedTuple):
+    revision: int
+    key_count: int
+    last_keys: list[KeyValue]
+
+
+async def _read_listing(etcd: EtcdClient, revision: int) -> _Listing:
+    response = (await etcd.read_local(build_list(revision))).responses[0].response_range
+    return _Listing(revision, response.count, response.kvs)
+
+
 async def _read_revision(etcd: EtcdClient) -> int | None:
     try:
-        return (await etcd.read_confirmed(timeout_seconds=_TIMEOUT_SECONDS)).header.revision
+        return await etcd.confirm_revision(_TIMEOUT_SECONDS)
     except EtcdError:
         return None
 
 
-async def _compare_listing(
-    etcd: EtcdClient, earlier_revision: int | None, own: TransactionResponse
-) -> bool | None:
+async def _compare_listing(etcd: EtcdClient, earlier_revision: int | None, own: _Listing) -> bool | None:
     """Return whether the peer had the same keys at the revision of `own`, or None if that is unknown."""
     if earlier_revision is None or (later_revision := await _read_revision(etcd)) is None:
         return None
-    if not earlier_revision <= own.header.revision <= later_revision:
+    if not earlier_revision <= own.revision <= later_revision:
         return False
     try:
-        return (await etcd.read_local(build_list(own.header.revision))).get_pairs(0) == own.get_pairs(0)
+        return await _read_listing(etcd, own.revision) == own
     except EtcdError:
         return None
 
 
-def judge_database(
+def classify_database(
     state: DatabaseState, comparisons: Sequence[tuple[DatabaseState, bool]], majority_count: int
 ) -> DatabaseState:
     """Return the member's new state, given each compared peer's state and whether that peer agrees."""
     if 1 + sum(agrees for _, agrees in comparisons) >= majority_count:
         return DatabaseState.VERIFIED
-    objection_count = comparisons.count((DatabaseState.VERIFIED, False))
-    if objection_count >= (majority_count if state is DatabaseState.VERIFIED else 1):
+    mismatch_count = comparisons.count((DatabaseState.VERIFIED, False))
+    if mismatch_count >= (majority_count if state is DatabaseState.VERIFIED else 1):
         return DatabaseState.DAMAGED
     return state
 
@@ -107,11 +117,11 @@ class DatabaseVerifier:
         )
         if max(earlier_bytes, later_bytes) < status.db_size:
             return DatabaseState.DAMAGED
-        await CommitLog(self._etcd).read_bounds()  # verifies the head's checksum
-        witnesses = [p for p in peers if p.has_quorum and p.database_state is not DatabaseState.DAMAGED]
-        clients = [self._peers[witness.name] for witness in witnesses]
+        await CommitLog(self._etcd).read_head()  # verifies the head's checksum
+        voters = [p for p in peers if p.has_quorum and p.database_state is not DatabaseState.DAMAGED]
+        clients = [self._peers[voter.name] for voter in voters]
         revisions = await asyncio.gather(*map(_read_revision, clients))
-        listing = await self._etcd.read_confirmed(build_list(), timeout_seconds=_TIMEOUT_SECONDS)
+        listing = await _read_listing(self._etcd, await self._etcd.confirm_revision(_TIMEOUT_SECONDS))
         results = await asyncio.gather(
             *(
                 _compare_listing(client, revision, listing)
@@ -119,11 +129,11 @@ class DatabaseVerifier:
             )
         )
         comparisons = [
-            (witness.database_state, agrees)
-            for witness, agrees in zip(witnesses, results, strict=True)
+            (voter.database_state, agrees)
+            for voter, agrees in zip(voters, results, strict=True)
             if agrees is not None
         ]
-        return judge_database(self.state, comparisons, self._config.majority_count)
+        return classify_database(self.state, comparisons, self._config.majority_count)
 
     async def _find_loss(self, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
         """Archives hold only committed entries, so a log that ends before one of them has lost some.
@@ -132,9 +142,9 @@ class DatabaseVerifier:
         """
         archived_index, name = max((r.archive.head_index if r.archive else 0, r.name) for r in (own, *peers))
         log = CommitLog(self._etcd)
-        if await _read_revision(self._etcd) == _EMPTY_REVISION:
+        if await self._etcd.confirm_revision(_TIMEOUT_SECONDS) == _EMPTY_REVISION:
             await log.initialize(archived_index)
-        head_index = await log.confirm_head(_TIMEOUT_SECONDS)
+        head_index = await log.read_head()
         if archived_index <= head_index:
             return ""
         return (

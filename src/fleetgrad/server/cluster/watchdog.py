@@ -1,16 +1,32 @@
-"""Noticing that an etcd member crashes repeatedly or makes no progress."""
+"""Noticing that an etcd member crashes repeatedly or makes no progress, or that the archive makes none."""
 
 import time
 
+from fleetgrad.server.cluster.archiver_client import ArchiveStatus
 from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole, ReplicaReport
 
 _FAILURE_WINDOW_SECONDS = 300.0
 _MAX_FAILURE_COUNT = 2
 _STALL_TIMEOUT_SECONDS = 15.0
+_MAX_ARCHIVE_DELAY_SECONDS = 3.0
 
 
 def _get_commit_index(report: ReplicaReport) -> int:
     return report.position.commit_index if report.position else 0
+
+
+class ArchiveWatchdog:
+    def __init__(self) -> None:
+        self._expected_index = 0
+        self._deadline = 0.0
+
+    def find_delay(self, archive: ArchiveStatus, head_index: int) -> str:
+        """Return why `archive` lacks an entry that has been in the log for seconds, or an empty string."""
+        if archive.head_index >= min(self._expected_index, head_index):
+            self._expected_index, self._deadline = head_index, time.monotonic() + _MAX_ARCHIVE_DELAY_SECONDS
+        if time.monotonic() < self._deadline:
+            return ""
+        return archive.error or f"the archive has not reached index={self._expected_index} of the log"
 
 
 class Watchdog:

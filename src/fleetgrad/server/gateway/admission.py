@@ -6,10 +6,10 @@ storm waits in memory, so the socket's buffer does not overflow and online agent
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 
 from fleetgrad.coordinator.gateway import Gateway, Send
 from fleetgrad.protocol.envelope import EnvelopeError, read_agent_id
-from fleetgrad.server.gateway.sockets import Receive
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice
 from fleetgrad.storage.agent_store import AgentStore
 
@@ -18,6 +18,8 @@ MAX_FIRST_CONTACTS = 20_000
 _LOOKUP_BATCH_SIZE = 64
 """In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
 
+Receive = Callable[[bytes, str, Send, bool], None]
+"""Takes (datagram, host, send, has_connection)."""
 _Arrival = tuple[bytes, str, Send, bool]
 
 

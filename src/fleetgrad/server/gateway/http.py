@@ -12,7 +12,8 @@ from aiohttp import hdrs, web
 
 from fleetgrad.protocol.codec import EXCHANGE_PATH, join_datagrams
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
-from fleetgrad.server.gateway.sockets import Receive, bind_shared_socket
+from fleetgrad.server.gateway.admission import Receive
+from fleetgrad.server.sockets import bind_socket, unmap_host
 
 MAX_CONNECTION_COUNT = 20_000
 IDLE_TIMEOUT_SECONDS = 120.0
@@ -78,7 +79,7 @@ class HttpTransport:
         await runner.setup()
         listener = await asyncio.get_running_loop().create_server(
             lambda: self._accept_connection(runner),
-            sock=bind_shared_socket(host, port, socket.SOCK_STREAM),
+            sock=bind_socket(host, port, is_shared=True),
             backlog=socket.SOMAXCONN,
         )
         try:
@@ -118,7 +119,7 @@ class HttpTransport:
         self._idle_since.pop(request.protocol, None)
         self._exchange_count += 1
         try:
-            self._receive(datagram, request.remote or "", send_replies, True)
+            self._receive(datagram, unmap_host(request.remote or ""), send_replies, True)
             datagrams = await replies
         finally:
             self._exchange_count -= 1

@@ -7,8 +7,9 @@ from functools import lru_cache, partial
 from typing import Any
 
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
-from fleetgrad.server.gateway.sockets import Receive, bind_shared_socket
+from fleetgrad.server.gateway.admission import Receive
 from fleetgrad.server.gateway.time_slice import TimeSlice
+from fleetgrad.server.sockets import bind_socket, unmap_host
 
 BUFFER_BYTES = 16 << 20
 """Room for several thousand agents that retry at once. Linux caps it at net.core.rmem_max."""
@@ -49,14 +50,14 @@ async def serve_udp(host: str, port: int, receive: Receive) -> None:
                     MAX_DATAGRAM_SIZE + 1, _CONTROL_BUFFER_SIZE
                 )
                 control = _create_source_control(*messages[0]) if messages else ()
-                receive(datagram, address[0], partial(send_replies, address, control), False)
+                receive(datagram, unmap_host(address[0]), partial(send_replies, address, control), False)
         except BlockingIOError:
             pass
         except Exception as error:
             loop.remove_reader(udp_socket.fileno())
             failure.set_exception(error)
 
-    with bind_shared_socket(host, port, socket.SOCK_DGRAM) as udp_socket:
+    with bind_socket(host, port, socket.SOCK_DGRAM, is_shared=True) as udp_socket:
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         if udp_socket.family == socket.AF_INET:

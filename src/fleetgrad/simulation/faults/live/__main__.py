@@ -1,6 +1,7 @@
 """Inject faults into a local cluster under load, check the history, and print a JSON report."""
 
 import argparse
+import asyncio
 import logging
 import random
 import sys
@@ -11,6 +12,7 @@ import msgspec
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.simulation.faults.live.campaign import plan_faults, run_campaign
 from fleetgrad.simulation.faults.live.sandbox import enter_sandbox
+from fleetgrad.storage.etcd_binary import find_etcd_binary
 
 
 def main() -> None:
@@ -27,6 +29,7 @@ def main() -> None:
         if options.output_directory.exists():
             raise InputError(f"output_directory={options.output_directory} exists already")
         fault_names = plan_faults(options.prefixes, options.fault_count, random.Random(options.seed))
+        asyncio.run(find_etcd_binary())  # Its installation needs the network.
         enter_sandbox()
         report = run_campaign(
             options.output_directory.absolute(),
