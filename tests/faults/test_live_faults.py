@@ -1,4 +1,4 @@
-"""`make fault-test`. It needs Linux user namespaces, `unshare`, `nsenter` and `ip`, and about four cores."""
+"""`make campaign-test`. It needs Linux user namespaces, `unshare`, `nsenter`, `ip` and about four cores."""
 
 import json
 import subprocess
@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-pytestmark = [pytest.mark.fault, pytest.mark.timeout(3600)]
+pytestmark = [pytest.mark.fault, pytest.mark.campaign, pytest.mark.timeout(3600)]
 
 
 def assert_campaign_passes(directory, *arguments):
