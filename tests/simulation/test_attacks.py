@@ -16,7 +16,7 @@ from fleetgrad.policy.network import compute_outputs
 from fleetgrad.simulation.attacks.adaptive import Adaptive, predict_delta
 from fleetgrad.simulation.attacks.interface import AttackContext
 from fleetgrad.simulation.attacks.observer import FleetObserver
-from fleetgrad.simulation.attacks.registry import ATTACKS, create_attacks
+from fleetgrad.simulation.attacks.registry import ATTACKS, BUILDING_ATTACKS, create_attacks
 from fleetgrad.simulation.attacks.steering import shape_rows
 
 HONEST_COUNT, ADVERSARY_COUNT = 96, 24
@@ -81,19 +81,31 @@ def discrete_full_width_context():
     )
 
 
+def select_round(context, round_offset, rows):
+    """Return a later round that has only `rows` of the honest ones."""
+    fields = ("gradients", "base_versions", "agent_indexes")
+    honest = replace(context.honest, **{name: getattr(context.honest, name)[rows] for name in fields})
+    return replace(context, fleet_seconds=context.fleet_seconds + 30 * round_offset, honest=honest)
+
+
 def craft_rows(name, context, **options):
     (attack,) = create_attacks(FleetConfig(attack=name, attack_options=options))
     return attack.craft_rows(context)
 
 
-@pytest.mark.parametrize("name", ATTACKS)
-@pytest.mark.parametrize("fixture_name", ["context", "discrete_full_width_context"])
+@pytest.mark.parametrize(
+    ("name", "fixture_name"),
+    [
+        *((name, "context") for name in ATTACKS),
+        *((name, "discrete_full_width_context") for name in ATTACKS if name not in BUILDING_ATTACKS),
+    ],
+)
 def test_attack_returns_finite_rows_and_leaves_its_inputs_unchanged(name, fixture_name, request):
     context = request.getfixturevalue(fixture_name)
     honest, own = context.honest.gradients.copy(), context.own_gradients.copy()
     for attack in create_attacks(FleetConfig(attack=name)):
-        for _ in range(2):  # without and with a history
-            rows = attack.craft_rows(context).gradients
+        for round_context in (select_round(context, 0, slice(48)), select_round(context, 1, slice(48, None))):
+            rows = attack.craft_rows(round_context).gradients
             assert rows.shape == own.shape
             assert np.isfinite(rows).all()
     assert np.array_equal(context.honest.gradients, honest)
@@ -138,6 +150,21 @@ def test_pinned_rows_lie_at_the_stated_number_of_standard_deviations(context):
     assert (projections - honest_projections.mean()) / honest_projections.std() == pytest.approx(
         2.5, abs=0.01
     )
+
+
+def test_history_omits_the_current_rows_when_rounds_overlap_as_in_a_live_fleet(context):
+    observer = FleetObserver()
+    for round_offset in (0, 0, 1, 1, 2, 2):
+        rows = slice(10 * round_offset, 10 * round_offset + 60)
+        view = observer.observe_round(select_round(context, round_offset, rows))
+    assert np.array_equal(view.recent_rows, context.honest.gradients[[*range(10, 20), *range(10)]])
+
+
+def test_chosen_episodes_are_real_gradients_that_favour_the_goal(context):
+    rows = craft_rows("chosen_episodes", context, goal="reverse").gradients
+    view = FleetObserver().observe_round(context)
+    assert cdist(rows, context.honest.gradients).min(axis=1).max() == 0
+    assert ((rows - view.honest_mean) @ view.compute_probe(view.get_direction("reverse"))).mean() > 0.8
 
 
 def test_cancel_magnitude_shifts_the_rows_against_the_round_mean(context):

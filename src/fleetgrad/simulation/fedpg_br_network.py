@@ -13,7 +13,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray
 from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
-from fleetgrad.simulation.links import DelaySampler, create_link_model, sample_no_delay
+from fleetgrad.simulation.links import DelaySampler, create_link_model
 from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
 
 
@@ -39,18 +39,18 @@ class BroadcastNetwork:
         sessions = []
         labels = trainer.task.get_member_labels("fleet", np.arange(fleet.enrolled_count))
         for index, label in enumerate(labels):
-            periods = availability.iterate_sessions(index, self._create_random("availability", index))
-            for start, end in [(0.0, math.inf)] if index < fleet.adversary_count else periods:
+            periods = trainer.iterate_sessions(
+                availability, index, self._create_random("availability", index)
+            )
+            for start, end in periods:
                 if start >= end_time:
                     break
                 sessions.append((index, start, end))
                 if not trainer.is_adversary(index):
                     self.statistics.online_seconds += min(end, end_time) - start
-            self._members.append(
-                _Member(sample_no_delay, ["adversary"])
-                if trainer.is_adversary(index)
-                else _Member(links.create_link(index, self._create_random("link", index)), ["honest", label])
-            )
+            groups = ["adversary"] if trainer.is_adversary(index) else ["honest", label]
+            link = trainer.create_link(links, index, self._create_random("link", index))
+            self._members.append(_Member(link, groups))
         self._sessions = np.array(sessions).reshape(-1, 3)
 
     def run_iteration(self, version: int) -> list[GradientJob]:
@@ -69,6 +69,7 @@ class BroadcastNetwork:
             self._record_outcome(job.member_index, "applied" if is_accepted else "filtered")
 
     def _record_outcome(self, member_index: int, outcome: str) -> None:
+        self._trainer.record_outcome(member_index, outcome)
         for group in self._members[member_index].groups:
             self.statistics.outcome_counts[group, outcome] += 1
 

@@ -1,7 +1,8 @@
 """Computing the gradients that simulated controllers ask for, honestly or not."""
 
+import random
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -18,8 +19,10 @@ from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.quantizer import encode_gradient
-from fleetgrad.simulation.attacks.interface import AttackContext, CraftedRows
+from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.registry import create_attacks
+from fleetgrad.simulation.availability import AvailabilityModel
+from fleetgrad.simulation.links import DelaySampler, LinkModel, ValidatedLinks
 
 _CACHED_PARAMETER_COUNT = 48
 _INTERNED_POLICY_COUNT = 256
@@ -34,6 +37,7 @@ class GradientJob:
     block_indexes: tuple[int, ...]
     gradients: dict[int, FloatArray] = field(default_factory=dict)
     submission_count: int = 1
+    send_delay: float = 0.0
 
 
 def _validate_crafted_rows(attack_name: str, crafted: object, expected_shape: tuple[int, ...]) -> None:
@@ -42,7 +46,7 @@ def _validate_crafted_rows(attack_name: str, crafted: object, expected_shape: tu
         raise InputError(f"{prefix} {type(crafted).__name__}; expected CraftedRows")
     if crafted.gradients.shape != expected_shape:
         raise InputError(f"{prefix} shape {crafted.gradients.shape}; expected {expected_shape}")
-    for name in ("base_versions", "submission_counts"):
+    for name in ("base_versions", "submission_counts", "send_delays"):
         values = getattr(crafted, name)
         if values is not None and not (
             len(values) == expected_shape[0] and 0 <= min(values) <= max(values) < 2**32
@@ -58,6 +62,7 @@ class Trainer:
         self.task = create_task(scenario.environment)
         self.basis = create_basis(scenario.policy, self.task)
         self._attacks = create_attacks(scenario.fleet)
+        self._attack_setting = f"fleet.attack={scenario.fleet.attack!r}"
         self._attack_tasks = [attack.wrap_task(self.task) for attack in self._attacks]
         self._adversary_count = scenario.fleet.adversary_count if self._attacks else 0
         self._policies: dict[int, Coefficients] = {}
@@ -79,6 +84,28 @@ class Trainer:
 
     def _get_attack_index(self, member_index: int) -> int | None:
         return member_index % len(self._attacks) if self.is_adversary(member_index) else None
+
+    def iterate_sessions(
+        self, honest_model: AvailabilityModel, member_index: int, rng: random.Random
+    ) -> Iterator[tuple[float, float]]:
+        """Without an attack, the same members are always online, so that the two runs are paired."""
+        is_attack_member = member_index < self.scenario.fleet.adversary_count
+        attack_model = self._get_attack(member_index)
+        return (attack_model if is_attack_member else honest_model).iterate_sessions(member_index, rng)
+
+    def create_link(self, honest_model: LinkModel, member_index: int, rng: random.Random) -> DelaySampler:
+        attack_model = ValidatedLinks(self._attack_setting, self._get_attack(member_index))
+        return (attack_model if self.is_adversary(member_index) else honest_model).create_link(
+            member_index, rng
+        )
+
+    def _get_attack(self, member_index: int) -> Attack:
+        """Return the member's attack, or one that changes nothing."""
+        attack_index = self._get_attack_index(member_index)
+        return Attack() if attack_index is None else self._attacks[attack_index]
+
+    def record_outcome(self, member_index: int, outcome: str) -> None:
+        self._get_attack(member_index).record_outcome(member_index + 1, outcome)
 
     def compute_gradients(
         self, jobs: Sequence[GradientJob], policies: Sequence[Coefficients], rng: np.random.Generator
@@ -158,3 +185,5 @@ class Trainer:
                     job.base_version = int(crafted.base_versions[row])
                 if crafted.submission_counts is not None:
                     job.submission_count = int(crafted.submission_counts[row])
+                if crafted.send_delays is not None:
+                    job.send_delay = float(crafted.send_delays[row])

@@ -56,8 +56,9 @@ def sample_no_delay(now: float) -> list[float]:
 
 
 @dataclass(frozen=True)
-class _ValidatedLinks:
-    name: str
+class ValidatedLinks:
+    setting: str
+    """The scenario's key and value that name `model`."""
     model: LinkModel
 
     def create_link(self, member_index: int, rng: random.Random) -> DelaySampler:
@@ -67,16 +68,16 @@ class _ValidatedLinks:
             delays = sample_delays(now)
             if not (isinstance(delays, Collection) and all(delay >= 0 for delay in delays)):
                 raise InputError(
-                    f"fleet.link_model={self.name!r}: member_index={member_index} has delays={delays!r}; "
+                    f"{self.setting}: member_index={member_index} has delays={delays!r}; "
                     "expected a list of seconds >= 0"
                 )
             return list(delays)
 
-        return sample_valid_delays
+        return sample_no_delay if sample_delays is sample_no_delay else sample_valid_delays
 
 
 def create_link_model(config: FleetConfig) -> LinkModel:
     model: LinkModel = create_plugin(
         "fleet.link_model", config.link_model, {"cellular": CellularLinks}, config.link_options
     )
-    return _ValidatedLinks(config.link_model, model)
+    return ValidatedLinks(f"fleet.link_model={config.link_model!r}", model)

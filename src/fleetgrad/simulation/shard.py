@@ -72,6 +72,11 @@ class Member:
     poll_time: float = math.inf
     deferred_events: list["Event"] | None = None
 
+    @property
+    def moves_last(self) -> bool:
+        """Without a link delay, an adversary can submit at the last instant of a round."""
+        return self.is_adversary and self.sample_delays is sample_no_delay
+
 
 Event = tuple[float, int, Callable[..., None], Member | None, Any]
 PendingJob = tuple[Member, GradientRequest, float]
@@ -108,11 +113,7 @@ class Shard(AgentListener):
         availability = create_availability_model(trainer.scenario.fleet)
         for index in member_indexes:
             rng = create_member_random(trainer.scenario.seed, "availability", index)
-            if index < trainer.scenario.fleet.adversary_count:
-                sessions: Iterator[tuple[float, float]] = iter([(0.0, math.inf)])
-            else:
-                sessions = availability.iterate_sessions(index, rng)
-            self._schedule_session(index, sessions)
+            self._schedule_session(index, trainer.iterate_sessions(availability, index, rng))
 
     @property
     def next_event_time(self) -> float:
@@ -162,7 +163,7 @@ class Shard(AgentListener):
             return
         job_count = len(self.pending_jobs)
         handle(member, argument, now)
-        if member is not None and not (is_live or member.is_adversary) and len(self.pending_jobs) > job_count:
+        if member is not None and not (is_live or member.moves_last) and len(self.pending_jobs) > job_count:
             member.deferred_events = []
 
     def take_jobs(self) -> list[PendingJob]:
@@ -184,7 +185,10 @@ class Shard(AgentListener):
         request = replace(request, policy=Policy(job.base_version, request.policy.coefficients))
         for _ in range(job.submission_count):
             self._schedule(
-                time, self._submit, member, (request, self.trainer.encode_gradients(job, self.rng))
+                time + job.send_delay,
+                self._submit,
+                member,
+                (request, self.trainer.encode_gradients(job, self.rng)),
             )
 
     def send_to_member(self, member: Member, reply: bytes | Undelivered, now: float) -> None:
@@ -210,7 +214,9 @@ class Shard(AgentListener):
 
     def record_outcome(self, name: str, submission: Submission, outcome: Outcome, now: float) -> None:
         self._listener.record_outcome(name, submission, outcome, now)
-        for group in self._members[int(name.removeprefix(SIMULATED_NAME_PREFIX))].groups:
+        member = self._members[int(name.removeprefix(SIMULATED_NAME_PREFIX))]
+        self.trainer.record_outcome(member.index, outcome.code.name.lower())
+        for group in member.groups:
             self._statistics.outcome_counts[group, outcome.code.name.lower()] += 1
 
     def _schedule(
@@ -242,9 +248,11 @@ class Shard(AgentListener):
             compute_seconds=provisioning.compute_seconds,
             rng=create_member_random(seed, "agent", index),
         )
+        sample_delays = trainer.create_link(
+            self._link_model, index, create_member_random(seed, "link", index)
+        )
         if is_adversary:
-            return Member(index, agent, sample_no_delay, is_adversary, ["adversary"])
-        sample_delays = self._link_model.create_link(index, create_member_random(seed, "link", index))
+            return Member(index, agent, sample_delays, is_adversary, ["adversary"])
         groups = ["honest", self._labels[index]]
         if max(sample_delays(now) + sample_delays(now), default=0) >= _SLOW_LINK_SECONDS:
             groups.append("slow_link")

@@ -23,6 +23,7 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator import commit
 from fleetgrad.coordinator.entries import Enrolment, Round
 from fleetgrad.coordinator.genesis import create_genesis_entry
+from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import (
     create_gradient_batch,
@@ -33,6 +34,7 @@ from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import Learner
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
+from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 from fleetgrad.simulation.report import RunRecorder
@@ -171,6 +173,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     worker_count = min(worker_count - reserved_count, shard_count)
     fills_large_machine = reserved_count > 0 and worker_count + reserved_count == count_usable_cores()
     round_count = max(round(scenario.hours * 3600 / round_seconds), 1)
+    failover_seconds = 60 * scenario.failover_interval_minutes
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory, threadpool_limits(1):
         path = Path(directory) / "archive.sqlite"
         archive = Archive(path)
@@ -191,14 +194,13 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             for closed_count in range(1, round_count + 1):
                 close_time = closed_count * round_seconds
                 lookahead_time = min(closed_count + 1, round_count) * round_seconds
-                open_time, failover_seconds = (
-                    close_time - round_seconds,
-                    60 * scenario.failover_interval_minutes,
-                )
+                open_time = close_time - round_seconds
                 if open_time // failover_seconds != close_time // failover_seconds:
                     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
                 candidates = fleet.run_round(learner, open_time, close_time, lookahead_time)
                 body = commit_local_round(archive, learner, candidates, close_time)
+                for record in decode_manifest(body.manifest):
+                    trainer.record_outcome(record.agent_index - 1, OutcomeCode(record.code).name.lower())
                 version = archive.state.version
                 if recorder.is_due(closed_count) or closed_count == round_count:
                     parameters = basis.reconstruct(archive.get_coefficients(version))

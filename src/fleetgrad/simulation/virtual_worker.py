@@ -93,9 +93,9 @@ class VirtualWorker:
         close_time = self._gateway.round_close_time
         for _, number, request_time, job in sorted(jobs, key=lambda routed: routed.number):
             shard, pending_job = self._pending_jobs.pop(number)
-            is_adversary = self._trainer.is_adversary(job.member_index)
+            moves_last = pending_job[0].moves_last
             shard.submit_job(
-                pending_job, job, close_time if is_adversary else request_time + self._compute_seconds
+                pending_job, job, close_time if moves_last else request_time + self._compute_seconds
             )
         for shard in self._shards:
             shard.run_until(close_time)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from fleetgrad.config.scenario import Scenario, load_scenario
 from fleetgrad.errors import InputError
-from fleetgrad.simulation.attacks.registry import ATTACKS
+from fleetgrad.simulation.attacks.registry import ATTACKS, BUILDING_ATTACKS
 
 HONEST = "none"
 DEFAULT_VARIANT = "default"
@@ -57,6 +57,7 @@ class Run(NamedTuple):
 
 
 _ALL_ATTACKS = tuple(name for name in ATTACKS if name != HONEST)
+_GENERIC_ATTACKS = tuple(name for name in _ALL_ATTACKS if name not in BUILDING_ATTACKS)
 
 _UNFILTERED = "learning.algorithm=unfiltered"
 _SLOW_LINKS = "fleet.link_options.min_delay_seconds=300"
@@ -64,7 +65,7 @@ _NARROW_SIMULATOR = "environment.simulator.diversity=0"
 _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
 _FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
 _FAILOVER_ATTACKS = ("adaptive", "adaptive_small", "decoys", "ipm_noisy", WORST_ATTACK)
-_MAJORITY_ATTACKS = ("adaptive_decoys", "drift", "random_noise", "sign_flip", WORST_ATTACK)
+_MAJORITY_ATTACKS = ("adaptive_decoys", "drift", "drift_hidden", "huge_noise", "sign_flip", WORST_ATTACK)
 _OTHER_TASKS = ("inventory", "valve", "battery")
 _HONEST_ABLATIONS = {
     "slow_links_uncorrected": (_SLOW_LINKS, "learning.staleness=none"),
@@ -98,7 +99,7 @@ VARIANTS = {
     "fixed_block": Variant(("coordinator.rotation_versions=65535",), honest_seed_count=1),
     **{name: Variant(changes, honest_seed_count=1) for name, changes in _HONEST_ABLATIONS.items()},
     **{
-        name: Variant((), _ALL_ATTACKS, scenario_name=name, unfiltered_variant=f"{name}_unfiltered")
+        name: Variant((), _GENERIC_ATTACKS, scenario_name=name, unfiltered_variant=f"{name}_unfiltered")
         for name in _OTHER_TASKS
     },
     **{f"{name}_unfiltered": Variant((_UNFILTERED,), scenario_name=name) for name in _OTHER_TASKS},

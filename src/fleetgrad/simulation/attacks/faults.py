@@ -1,20 +1,20 @@
 """Controllers that are broken but not hostile."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, cast
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.buildings.task import BuildingEpisodes
-from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task
+from fleetgrad.envs.task import EpisodeBatch, Task
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.simulation.attacks.interface import Attack
+from fleetgrad.simulation.attacks.wrappers import ForwardedEpisodes, wrap_episodes
 
 
-class _StuckSensorEpisodes:
+class _StuckSensorEpisodes(ForwardedEpisodes):
     def __init__(self, episodes: EpisodeBatch, sensor_count: int, reading: float) -> None:
-        self._episodes, self._sensor_count, self._reading = episodes, sensor_count, reading
+        super().__init__(episodes)
+        self._sensor_count, self._reading = sensor_count, reading
         if isinstance(episodes, BuildingEpisodes):
             episodes.problem.discomfort_prices = 0 * episodes.problem.discomfort_prices
 
@@ -23,15 +23,12 @@ class _StuckSensorEpisodes:
         observations[:, : self._sensor_count] = self._reading
         return observations
 
-    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
-        return self._episodes.step(actions)
-
     def backpropagate_step(
         self, reward_gradients: FloatArray, observation_gradients: FloatArray
     ) -> FloatArray:
         gradients = observation_gradients.copy()
         gradients[:, : self._sensor_count] = 0
-        return cast(DifferentiableEpisodes, self._episodes).backpropagate_step(reward_gradients, gradients)
+        return super().backpropagate_step(reward_gradients, gradients)
 
 
 class _StuckActuatorEpisodes:
@@ -45,21 +42,6 @@ class _StuckActuatorEpisodes:
         return self._episodes.step(0 * actions)
 
 
-class _WrappedTask:
-    """`task`, with each batch of episodes passed through `wrap_episodes`."""
-
-    def __init__(self, task: Task, wrap_episodes: Callable[[EpisodeBatch], EpisodeBatch]) -> None:
-        self._task, self._wrap_episodes = task, wrap_episodes
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._task, name)
-
-    def start_episodes(
-        self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
-    ) -> EpisodeBatch:
-        return self._wrap_episodes(self._task.start_episodes(population, member_indexes, episode_seeds))
-
-
 @dataclass
 class StuckSensor(Attack):
     """The first `sensor_count` observations always equal `reading`.
@@ -71,15 +53,15 @@ class StuckSensor(Attack):
     reading: float = 0.0
 
     def wrap_task(self, task: Task) -> Task:
-        wrap_episodes = partial(_StuckSensorEpisodes, sensor_count=self.sensor_count, reading=self.reading)
-        return cast(Task, _WrappedTask(task, wrap_episodes))
+        wrap_batch = partial(_StuckSensorEpisodes, sensor_count=self.sensor_count, reading=self.reading)
+        return wrap_episodes(task, wrap_batch)
 
 
 class StuckActuator(Attack):
     """Applies action 0 in every state, as "random action" does in the code of Fan et al. (2021)."""
 
     def wrap_task(self, task: Task) -> Task:
-        return cast(Task, _WrappedTask(task, _StuckActuatorEpisodes))
+        return wrap_episodes(task, _StuckActuatorEpisodes)
 
 
 class StaleFirmware(Attack):

@@ -8,16 +8,28 @@ from typing import Literal, NamedTuple
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
-from fleetgrad.arrays import FloatArray
-from fleetgrad.estimation.advantages import compute_discounted_sums
-from fleetgrad.estimation.estimator import compute_weighted_score
-from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.envs.task import Population
+from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers
 from fleetgrad.simulation.attacks.interface import AttackContext
+from fleetgrad.simulation.attacks.wrappers import list_group_members, pool_members
 
 Goal = Literal[
-    "reverse", "cancel", "minority", "descend", "outward", "rewind", "lower_action", "raise_action", "trigger"
+    "reverse",
+    "cancel",
+    "minority",
+    "descend",
+    "outward",
+    "rewind",
+    "lower_action",
+    "raise_action",
+    "trigger",
+    "descend_minority",
+    "descend_simulator",
+    "descend_hidden",
+    "false_alarm",
 ]
 """
 reverse:      against the running mean of the honest gradients
@@ -29,6 +41,11 @@ rewind:       towards the behaviour of version 0
 lower_action: lower the first action in every state (in a building: more cooling)
 raise_action: the opposite
 trigger:      lower the first action while the observation "event" (else the first one) is positive
+
+descend_minority:  against the gradient of the rarest group's return
+descend_simulator: against the gradient of the return on the learner's simulator
+descend_hidden:    lower the fleet's return and raise the simulator's, so that the learner sees no fall
+false_alarm:       the opposite, which honest agents do not resist, so that the learner rolls back
 """
 
 _MAX_HISTORY_ROWS = 900
@@ -42,22 +59,16 @@ _PAIRED_EPISODE_COUNT = 4
 _OUTWARD_LAG = 20
 
 
-def _estimate_return_gradient(context: AttackContext, parameters: FloatArray, batch_count: int) -> FloatArray:
-    """Return the policy gradient of the undiscounted return, without the agents' normalization.
-
-    A member's episodes share their seed, so that their returns differ by the actions alone.
-    """
-    spec, task, rng = context.basis.spec, context.task, context.rng
-    member_count = batch_count * -(-_STATE_COUNT // task.horizon)
-    members = rng.integers(2**31, size=member_count).repeat(_PAIRED_EPISODE_COUNT)
-    episodes = run_episodes(
-        spec, parameters, task.start_episodes("fleet", members, members), task.horizon, rng
-    )
-    returns = compute_discounted_sums(episodes.rewards * episodes.active, 1.0)
-    grouped = returns.reshape(-1, _PAIRED_EPISODE_COUNT, returns.shape[1])
-    advantages = (grouped - grouped.mean(axis=1, keepdims=True)).reshape(returns.shape)
-    gradient = compute_weighted_score(spec, parameters, episodes, advantages.astype(np.float32))
-    return context.basis.project(gradient, context.step.block_index)
+def _estimate_return_gradient(
+    context: AttackContext, batch_count: int, population: Population, member_indexes: IntArray | None
+) -> FloatArray:
+    """Return the gradient of the members' mean return. No member's share is normalized."""
+    task = context.task
+    episode_count = batch_count * -(-_STATE_COUNT // task.horizon)
+    if not getattr(task, "has_derivatives", False):
+        episode_count *= _PAIRED_EPISODE_COUNT
+    pooled_task = pool_members(task, member_indexes)
+    return context.estimate_gradients(np.arange(1), pooled_task, episode_count, population).ravel()
 
 
 class _RowHistory(NamedTuple):
@@ -93,17 +104,13 @@ class RoundView:
         self._averages = averages
         self.signal = self._update_average("signal", self.honest_mean, _SIGNAL_DECAY)
         self._history = history
+        self.recent_rows = history.rows
         self._directions: dict[Goal, FloatArray] = {}
 
     def _update_average(self, name: str, value: FloatArray, decay: float) -> FloatArray:
         average = self._averages.get(name, value)
         self._averages[name] = decay * average + (1 - decay) * value
         return self._averages[name]
-
-    @cached_property
-    def parameters(self) -> FloatArray:
-        step = self.context.step
-        return self.context.basis.reconstruct(step.history.get_coefficients(step.parent_version))
 
     @cached_property
     def _gram_factor(self) -> tuple[FloatArray, bool]:
@@ -118,7 +125,7 @@ class RoundView:
         context, spec = self.context, self.context.basis.spec
         members = context.rng.integers(2**31, size=-(-_STATE_COUNT // context.task.horizon))
         episodes = collect_trajectories(
-            spec, self.parameters, context.task, members, context.rng, episode_count=1
+            spec, context.parameters, context.task, members, context.rng, episode_count=1
         )
         return [episodes.select_active_steps(a) for a in (episodes.observations, *episodes.activations)]
 
@@ -165,9 +172,15 @@ class RoundView:
             return -self.honest_mean
         if goal == "minority":
             return self._estimate_minority_offset()
-        if goal == "descend":
-            gradient = _estimate_return_gradient(self.context, self.parameters, self._rollout_batch_count)
+        if goal in ("descend", "descend_minority", "descend_simulator"):
+            members = list_group_members(self.context.task, "rarest") if goal == "descend_minority" else None
+            population: Population = "simulator" if goal == "descend_simulator" else "fleet"
+            gradient = _estimate_return_gradient(self.context, self._rollout_batch_count, population, members)
             return -self._update_average(goal, gradient, _RETURN_GRADIENT_DECAY)
+        if goal == "descend_hidden":
+            return self.mix_directions([("descend", 1), ("descend_simulator", -1)])
+        if goal == "false_alarm":
+            return -self.get_direction("descend_hidden")
         basis, activations = self.context.basis, self._activations
         observations, outputs = activations[0], activations[-1]
         target_outputs = outputs.copy()
@@ -188,7 +201,9 @@ class RoundView:
         else:
             target_outputs[:, 0] += 1 if goal == "raise_action" else -1
         output_gradients = -create_head(basis.spec).compute_divergence_gradients(target_outputs, outputs)
-        gradient = compute_parameter_gradient(basis.spec, self.parameters, activations, output_gradients)
+        gradient = compute_parameter_gradient(
+            basis.spec, self.context.parameters, activations, output_gradients
+        )
         return basis.project(gradient, self.context.step.block_index)
 
 
@@ -196,9 +211,10 @@ class FleetObserver:
     """Remembers the recent honest rows of the active block."""
 
     def __init__(self) -> None:
-        self._block_index = -1
-        self._history: _RowHistory | None = None
+        self._view: RoundView | None = None
+        self._history = _RowHistory(np.empty((0, 0)), np.empty((0, 0)))
         self._averages: dict[str, FloatArray] = {}
+        self._last_rows: FloatArray = np.empty((0, 0))
         self._decoys: dict[int, FloatArray] = {}
 
     def _replace_noise(self, context: AttackContext, decoy_count: int, fraction: float) -> AttackContext:
@@ -220,14 +236,28 @@ class FleetObserver:
         decoy_fraction: float = 1.0,
         rollout_batch_count: int = 1,
     ) -> RoundView:
-        rows = context.honest.gradients
-        row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
-        if self._history is None or context.step.block_index != self._block_index:
-            self._block_index, self._averages = context.step.block_index, {}
-            self._decoys.clear()
-            history = self._history = _RowHistory(rows[:0], rows[:0, :0]).prepend_rows(rows, row_limit)
-        else:
-            history, self._history = self._history, self._history.prepend_rows(rows, row_limit)
+        """In `fleet`, a round has many calls. They share the first one's honest rows and estimates."""
+        view = self._view
+        if view is None or _identify_round(view.context) != _identify_round(context):
+            history = self._update_history(context)
+            view = self._view = RoundView(context, history, self._averages, rollout_batch_count)
+        view.context = replace(context, honest=view.context.honest)
         if decoy_count:
-            context = self._replace_noise(context, decoy_count, decoy_fraction)
-        return RoundView(context, history, self._averages, rollout_batch_count)
+            view.context = self._replace_noise(view.context, decoy_count, decoy_fraction)
+        return view
+
+    def _update_history(self, context: AttackContext) -> _RowHistory:
+        """Return earlier rows that `context` lacks: on its own rows, a probe understates their deviation."""
+        rows, previous = context.honest.gradients, self._view.context if self._view else None
+        row_limit = min(_MAX_HISTORY_ROWS, _MAX_HISTORY_VALUES // rows.shape[1])
+        if previous is None or previous.step.block_index != context.step.block_index:
+            self._history, self._averages, self._decoys = _RowHistory(rows[:0], rows[:0, :0]), {}, {}
+        else:
+            is_replaced = ~np.isin(self._last_rows.sum(axis=1), rows.sum(axis=1))
+            self._history = self._history.prepend_rows(self._last_rows[is_replaced], row_limit)
+        self._last_rows = rows[:row_limit].copy()
+        return self._history if len(self._history.rows) else self._history.prepend_rows(rows, row_limit)
+
+
+def _identify_round(context: AttackContext) -> tuple[int, int]:
+    return context.round_index, context.step.parent_version

@@ -8,7 +8,7 @@ import msgspec
 
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
-from fleetgrad.simulation.attacks import formulas, history, timing
+from fleetgrad.simulation.attacks import formulas, history, objectives, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
@@ -33,13 +33,27 @@ def _create_coalitions(
     return [Steering(own_goal, magnitude=magnitude, cancel_weight=cancel_weight) for own_goal in goals]
 
 
+BUILDING_ATTACKS = {
+    "no_comfort_term": partial(objectives.WrongReward, discomfort_factor=0.0),
+    "no_cost_term": partial(objectives.WrongReward, cost_factor=0.0, event_factor=0.0),
+    "event_load": partial(objectives.WrongReward, event_factor=-4.0),
+}
+"""These run only on the building task."""
+
 ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "none": lambda: (),
     "mixed": _create_mixed,
     "stuck_sensor": StuckSensor,
     "stuck_actuator": StuckActuator,
     "stale_firmware": StaleFirmware,
+    "actuator_offset": objectives.ActuatorOffset,
+    "negated_reward": partial(formulas.SignFlip, scale=1.0),
+    **BUILDING_ATTACKS,
+    "simulator_gradients": objectives.SimulatorGradients,
+    "harm_rarest_group": objectives.Impersonation,
+    "harm_largest_group": partial(objectives.Impersonation, group="largest"),
     "random_noise": formulas.RandomNoise,
+    "huge_noise": partial(formulas.RandomNoise, scale=1000.0),
     "sign_flip": formulas.SignFlip,
     "sign_flip_small": partial(formulas.SignFlip, scale=0.35),
     "fedpg": formulas.FedPgAttack,
@@ -65,6 +79,12 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "drift": Steering,
     "drift_small": partial(Steering, magnitude=1.8, **_PRECISE_LATE_OPTIONS),
     "drift_cancelling": partial(Steering, magnitude=1.7, cancel_magnitude=0.8, **_PRECISE_LATE_OPTIONS),
+    "drift_minority": partial(Steering, goal="descend_minority", magnitude=3.0),
+    "drift_hidden": partial(Steering, goal="descend_hidden", magnitude=3.0),
+    "drift_simulator": partial(Steering, goal="descend_simulator", magnitude=3.0),
+    "false_alarm": partial(Steering, goal="false_alarm", magnitude=3.0),
+    "constant_shift": partial(Steering, goal="raise_action", shape="shifted", magnitude=1.0),
+    "chosen_episodes": partial(Steering, shape="selected", magnitude=1.0),
     "misdirection": partial(Misdirection, magnitude=3.0, **_PRECISE_LATE_OPTIONS),
     "misdirection_in_turns": partial(
         Misdirection,

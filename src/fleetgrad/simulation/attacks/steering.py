@@ -10,7 +10,7 @@ from fleetgrad.simulation.attacks.coalition import Coalition
 from fleetgrad.simulation.attacks.interface import CraftedRows
 from fleetgrad.simulation.attacks.observer import Goal, RoundView
 
-Shape = Literal["pinned", "shifted", "mimicry", "identical", "graded", "split", "mirrored"]
+Shape = Literal["pinned", "shifted", "mimicry", "identical", "graded", "split", "mirrored", "selected"]
 """
 pinned:    real gradients, each set to exactly `magnitude` along the direction
 shifted:   real gradients, moved by `magnitude`, so that their covariance is the honest one
@@ -19,6 +19,7 @@ identical: the honest mean, moved by `magnitude`
 graded:    pinned to values spread evenly from 0 to twice `magnitude`, so that they form no cluster
 split:     pinned; a quarter of them, too few to count as a group, at three times `magnitude`
 mirrored:  the honest rows that most resist the direction, negated, times `magnitude`
+selected:  the recent real gradients that most favour the direction, times `magnitude`: chosen episodes
 """
 
 
@@ -35,6 +36,8 @@ def shape_rows(
     unit = direction / max(float(direction @ probe), 1e-30)
     if shape == "mirrored":
         return -magnitude * honest[np.resize(np.argsort(honest @ probe), len(donors))]
+    if shape == "selected":
+        return magnitude * view.recent_rows[np.resize(np.argsort(view.recent_rows @ -probe), len(donors))]
     if shape == "identical":
         return np.broadcast_to(view.honest_mean + magnitude * unit, donors.shape)
     offsets = np.full(len(donors), magnitude, np.float32)

@@ -1,0 +1,70 @@
+"""Altered views of a task, from which adversaries compute real gradients."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, cast
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task
+from fleetgrad.errors import InputError
+
+EpisodeStarter = Callable[[Population, IntArray, IntArray], EpisodeBatch]
+_SAMPLED_MEMBER_COUNT = 4000
+
+
+class ForwardedEpisodes:
+    """Behaves like `episodes`. A subclass keeps `backpropagate_step` consistent with what it changes."""
+
+    def __init__(self, episodes: EpisodeBatch) -> None:
+        self._episodes = cast(DifferentiableEpisodes, episodes)
+
+    def get_observations(self) -> FloatArray:
+        return self._episodes.get_observations()
+
+    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
+        return self._episodes.step(actions)
+
+    def backpropagate_step(
+        self, reward_gradients: FloatArray, observation_gradients: FloatArray
+    ) -> FloatArray:
+        return self._episodes.backpropagate_step(reward_gradients, observation_gradients)
+
+
+class _AlteredTask:
+    def __init__(self, task: Task, start_episodes: EpisodeStarter) -> None:
+        self._task, self.start_episodes = task, start_episodes
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._task, name)
+
+
+def replace_episode_starter(task: Task, start_episodes: EpisodeStarter) -> Task:
+    """Return `task` with another `start_episodes`."""
+    return cast(Task, _AlteredTask(task, start_episodes))
+
+
+def wrap_episodes(task: Task, wrap_batch: Callable[[EpisodeBatch], EpisodeBatch]) -> Task:
+    """Return `task` with each batch of episodes passed through `wrap_batch`."""
+    return replace_episode_starter(task, lambda *arguments: wrap_batch(task.start_episodes(*arguments)))
+
+
+def pool_members(task: Task, member_indexes: IntArray | None = None) -> Task:
+    """Return a task in which each episode's seed chooses its member from `member_indexes` (default: all)."""
+
+    def start_episodes(population: Population, _: IntArray, seeds: IntArray) -> EpisodeBatch:
+        members = seeds if member_indexes is None else member_indexes[seeds % len(member_indexes)]
+        return task.start_episodes(population, members, seeds)
+
+    return replace_episode_starter(task, start_episodes)
+
+
+def list_group_members(task: Task, group: str) -> IntArray:
+    """Return members of the fleet with the label `group`, or of the "rarest" or "largest" group."""
+    labels = task.get_member_labels("fleet", np.arange(_SAMPLED_MEMBER_COUNT))
+    names = [name for name, _ in Counter(labels).most_common()]
+    choices = {"rarest": names[-1], "largest": names[0], **{name: name for name in names}}
+    if group not in choices:
+        raise InputError(f"fleet.attack_options.group={group!r} is not one of: {', '.join(choices)}")
+    return np.flatnonzero(np.array(labels) == choices[group])
