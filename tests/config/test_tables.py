@@ -1,12 +1,18 @@
 from datetime import UTC, datetime, time
-from zoneinfo import ZoneInfo
 
 import pytest
 
-from fleetgrad.config import tables
+from fleetgrad.config import cells, tables
+from fleetgrad.config.environment import FileFormat
+from fleetgrad.config.intervals import TimeColumns
 from fleetgrad.errors import InputError
 
-DENVER = ZoneInfo("America/Denver")
+
+def parse_times(table):
+    times = TimeColumns(table, {"start": "value"}, "America/Denver", FileFormat())
+    intervals = times.parse_intervals()
+    times.require_exact_starts(intervals, True)
+    return [datetime.fromtimestamp(seconds, UTC) for seconds in intervals.starts]
 
 
 @pytest.fixture
@@ -107,7 +113,10 @@ def test_integers_accept_spreadsheet_formats(read_column):
         "2026-07-14 18:00",
         "2026-07-15T00:00:00Z",
         "2026-07-15 02:00 UTC+2",
-        "2026-07-14 24:00 UTC",
+        "2026-07-15 00:00 UTC",
+        "2026-07-14 18:00-06:00",
+        "2026-07-14 19:00:00-05:00",
+        "2026-07-14T15:00-09:00",
         "2026/07/14 18:00",
         "7/14/2026 6:00 PM",
         "14/07/26 18:00",
@@ -117,16 +126,16 @@ def test_integers_accept_spreadsheet_formats(read_column):
     ],
 )
 def test_date_spellings_give_the_same_time(read_column, text):
-    assert read_column([text]).parse_timestamps("value", DENVER) == [datetime(2026, 7, 15, tzinfo=UTC)]
+    assert parse_times(read_column([text])) == [datetime(2026, 7, 15, tzinfo=UTC)]
 
 
 def test_one_unambiguous_date_decides_the_order_for_the_column(read_column):
-    assert read_column(["01/07/2026", "13/07/2026"]).parse_timestamps("value", UTC)[0].month == 7
-    assert read_column(["01/07/2026", "01/13/2026"]).parse_timestamps("value", UTC)[0].month == 1
+    assert parse_times(read_column(["01/07/2026", "13/07/2026"]))[0].month == 7
+    assert parse_times(read_column(["01/07/2026", "01/13/2026"]))[0].month == 1
 
 
 def test_hour_that_daylight_saving_repeats_is_read_in_order(read_column):
-    first, second = read_column(["2026-11-01 01:00"] * 2).parse_timestamps("value", DENVER)
+    first, second = parse_times(read_column(["2026-11-01 01:00"] * 2))
     assert (first.hour, second.hour) == (7, 8)
 
 
@@ -140,6 +149,12 @@ def test_hour_that_daylight_saving_repeats_is_read_in_order(read_column):
         (["2026-07-14 18:00 CST"], "abbreviation CST is ambiguous"),
         (["2026-07-14 16.30"], "with colons"),
         (["2026-07-14 08:00-09:00", "2026-07-14 16:00-19:00"], "line 3.*a range of times"),
+        (["2026-07-14 08:00-09:00"], "line 2.*a range of times"),
+        (["2026-07-14 05:00-06:00"], "a range of times"),
+        (["2026-07-14 22:00-02:00"], "a range of times"),
+        (["2026-07-14 08:00:00-09:00:00"], "a range of times"),
+        (["07/14/2026 4:00-9:00 PM"], "a range of times"),
+        (["07/14/2026 4-9 PM"], "line 2"),
         (["July 14 18:00"], "year, month or day is missing"),
         (["46217.75"], "a plain number"),
         ([""], "expected a date and time"),
@@ -147,9 +162,9 @@ def test_hour_that_daylight_saving_repeats_is_read_in_order(read_column):
 )
 def test_ambiguous_time_is_refused(read_column, values, message):
     with pytest.raises(InputError, match=message):
-        read_column(values).parse_timestamps("value", DENVER)
+        parse_times(read_column(values))
 
 
 def test_times_of_day_accept_both_clocks(read_column):
-    values = read_column(["12 AM", "4:30 pm", "16:30:00"]).parse_times_of_day("value")
+    values = read_column(["12 AM", "4:30 pm", "16:30:00"]).parse_column("value", cells.parse_times_of_day)
     assert values == [time(0), time(16, 30), time(16, 30)]

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from safetensors.numpy import load, save
 
-from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
+from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig, FileFormat
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
@@ -28,7 +28,8 @@ def test_weather_is_shifted_from_standard_time_to_daylight_saving_time():
     weather = read_calendar(CalendarConfig(**DAYS, weather_file=str(WEATHER_PATH))).weather
     # 13:00 to 14:00 MDT is 12:00 to 13:00 MST, which EPW numbers as hour 13.
     fields = next(line.split(",") for line in WEATHER_LINES if line.split(",")[1:4] == ["7", "2", "13"])
-    assert weather.temperature[13, 0] == float(fields[6])
+    previous_fields = WEATHER_LINES[WEATHER_LINES.index(",".join(fields)) - 1].split(",")
+    assert weather.temperature[13, 0] == (float(previous_fields[6]) + float(fields[6])) / 2
     assert weather.irradiance[13, 0] == float(fields[13]) / 1000
 
 
@@ -109,3 +110,163 @@ def test_task_from_serialized_calendar_reads_no_file():
         for task in (create_task(EnvironmentConfig(calendar=config)), restored)
     )
     np.testing.assert_array_equal(actual, expected)
+
+
+PEAK_DAY = [0.1] * 16 + [0.4] * 3 + [0.1] * 5
+HOURLY_ROWS = [(day, hour, PEAK_DAY[hour]) for day in range(2, 12) for hour in range(24)]
+
+
+def format_hourly_rows(header, template, rows=HOURLY_ROWS):
+    lines = [template.format(d=d, h=h, e=h + 1, kwh=price, mwh=round(1000 * price)) for d, h, price in rows]
+    return "\n".join([header, *lines])
+
+
+@pytest.mark.parametrize(
+    ("text", "settings"),
+    [
+        ("Start Time,Price ($/kWh)\n00:00,0.1\n16:00,0.4\n19:00,0.1\n24:00,0.1", {}),
+        ("start,price (¢)\n16:00,40\n19:00,10", {}),
+        ("start,price,unit\n16:00,400,EUR/MWh\n19:00,10,ct/kWh", {}),
+        ("start,price,note,zone\n16:00,400,peak,DE\n19:00,100,,DE", {"price_unit": "USD per MWh"}),
+        ("start,end,price\n16:00,19:00,0.4\n19:00,16:00,0.1", {}),
+        ("from,to,rate\n00:00,15:59,0.1\n16:00,18:59:59,0.4\n19:00,23:59,0.1", {}),
+        ("start,price\n00:00-16:00,0.1\n16:00-19:00,0.4\n19:00-24:00,0.1", {}),
+        ("Start (UTC),price\n22:00,0.4\n01:00,0.1", {}),
+        ("start,price\n15:00,0.4\n18:00,0.1", {"tariff_format": FileFormat(time_zone="America/Phoenix")}),
+        (format_hourly_rows("end,price", "{e}:00,{kwh}", HOURLY_ROWS[:24]), {}),
+        (format_hourly_rows("date,start,price", "2026-07-{d:02},{h}:00,{kwh}"), {}),
+        (
+            format_hourly_rows(
+                "start,price\n2026-03-08 02:00,\n2026-11-01 01:00,-", "2026-7-{d} {h}:00,{kwh}"
+            ),
+            {},
+        ),
+        (
+            format_hourly_rows(
+                "Delivery Date,Hour Ending,Hub,LMP", "2026-7-{d},{e},N,{mwh}\n2026-7-{d},{e},S,7"
+            ),
+            {"price_unit": "$/MWh", "tariff_format": FileFormat({"price": "LMP"}, select={"Hub": "N"})},
+        ),
+        (
+            format_hourly_rows(
+                "MTU (MST/MDT),Day-ahead [EUR/MWh]", "{d}.07.2026 {h}:00 - {d}.07.2026 {e}:00,{mwh}"
+            ),
+            {"tariff_format": FileFormat({"start": "MTU (MST/MDT)", "price": "Day-ahead [EUR/MWh]"})},
+        ),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_tariff_exports_give_the_same_prices(read_file, text, settings):
+    np.testing.assert_array_equal(read_file("tariff_file", text, **settings).prices.T, [PEAK_DAY] * 10)
+
+
+def test_weekday_column_limits_the_peak_to_its_days(read_file):
+    text = "days,start,price\nMon-Fri,16:00,0.4\nweekdays,19:00,0.1\nSat/Sun,00:00,0.1"
+    peaks = read_file("tariff_file", text).prices[16]
+    assert peaks.tolist() == [0.4] * 2 + [0.1] * 2 + [0.4] * 5 + [0.1]  # 2 July 2026 is a Thursday
+
+
+def test_daily_tariff_follows_the_wall_clock_when_daylight_saving_starts(read_file):
+    days = {"first_day": date(2026, 3, 8), "last_day": date(2026, 3, 12)}
+    prices = read_file("tariff_file", "start,price\n02:30,9\n03:00,1\n15:00,2", **days).prices
+    assert prices[:, 0].tolist() == [2] * 2 + [1] * 12 + [2] * 10
+    text = format_hourly_rows("start,price", "{h}:00,{h}", HOURLY_ROWS[:24])
+    assert read_file("tariff_file", text, **days).prices[:, 0].tolist() == [0, 1, *range(3, 24), 0]
+
+
+@pytest.mark.parametrize("columns", [("start", ""), ("start,end", ",{e}:00")])
+def test_repeated_hour_needs_chronological_rows(read_file, columns):
+    days = {"first_day": date(2026, 11, 1), "last_day": date(2026, 11, 5)}
+    rows = sorted([(1, 1, 99)] + [(day, hour, hour) for day in range(1, 6) for hour in range(24)])
+    layout = (columns[0] + ",price", "2026-11-{d} {h}:00" + columns[1] + ",{kwh}")
+    prices = read_file("tariff_file", format_hourly_rows(*layout, rows), **days).prices
+    assert prices[:4, 0].tolist() == [0, 1, 99, 2]
+    with pytest.raises(InputError, match="occurs twice"):
+        read_file("tariff_file", format_hourly_rows(*layout, rows[::-1]), **days)
+
+
+def test_hourly_series_may_omit_repeated_prices_but_not_its_end_or_a_day(read_file):
+    def read_rows(rows):
+        return read_file("tariff_file", format_hourly_rows("start,price", "2026-7-{d} {h}:00,{kwh}", rows))
+
+    for rows in (HOURLY_ROWS[:25] + HOURLY_ROWS[29:], [row for row in HOURLY_ROWS if row[1] in (0, 16, 19)]):
+        np.testing.assert_array_equal(read_rows(rows).prices.T, [PEAK_DAY] * 10)
+    for rows in (HOURLY_ROWS[:-5], HOURLY_ROWS[:48] + HOURLY_ROWS[72:], [(1, 0, 1), *HOURLY_ROWS[24:]]):
+        with pytest.raises(InputError, match="rows are missing"):
+            read_rows(rows)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("start,end,price\n16:00,19:00,0.4", "no row has a price"),
+        ("start,end,price\n00:00,24:00,0.1\n16:00,19:00,0.4", "line 3.*line 2 has another price"),
+        (format_hourly_rows("start,price", "{e}:00,1", HOURLY_ROWS[:24]), "line 25.*hour-ending"),
+        (format_hourly_rows("start,price", "2026-7-{d} {e}:00,1"), "line 25.*hour-ending"),
+        ("date,start,price\n2026-07-03,16:00,0.4\n2026-07-03,19:00,0.1", "ends before last_day"),
+        ("weekday,start,price\nMon-Fri,16:00,0.4", "no row has weekday=saturday"),
+        ("weekday,start,price\n1,16:00,0.4", "expected days of the week"),
+        ("start,price,season\n16:00,0.4,high", "may change the meaning of a row: season"),
+        ("start,price,Tag\n16:00,0.4,Montag\n19:00,0.1,Freitag", r'ignored_columns = \["tag"\]'),
+        ("start,price,note\n16:00,0.4,weekdays only", "may change the meaning of a row: note"),
+        ("start,price,unit\n16:00,4,$/therm", "unknown unit 'therm'"),
+        ("start,price ($/kWh),unit\n16:00,4,$/MWh", "units disagree"),
+        ("start,price,rate\n16:00,4,5", "price, rate could be the price"),
+        ("time,lmp\n16:00,4", "set `columns` in environment.calendar.tariff_format"),
+    ],
+    ids=lambda value: value[:30],
+)
+def test_ambiguous_tariff_is_refused(read_file, text, message):
+    with pytest.raises(InputError, match=message):
+        read_file("tariff_file", text)
+
+
+def test_price_column_with_another_name_needs_a_unit(read_file):
+    with pytest.raises(InputError, match=r"no energy unit.*price_unit"):
+        read_file("tariff_file", "start,lmp\n16:00,40", tariff_format=FileFormat({"price": "lmp"}))
+
+
+def test_event_export_applies_date_status_and_announcement(read_file):
+    text = (
+        "Event ID,Event Date,Start Time,End Time,announced_at,Status\n"
+        "1,2026-07-03,4:00 PM,6:00 PM,2026-07-03 09:00,Completed\n"
+        "2,2026-07-04,4:00 PM,6:00 PM,2026-07-04 09:00,Cancelled\n"
+        "3,2026-07-05,11:00 PM,1:00 AM,,active\n"
+    )
+    events = read_file("events_file", text).events
+    assert np.argwhere(events.is_active.T).tolist() == [[1, 16], [1, 17], [3, 23], [4, 0]]
+    assert events.announcement_hour[[1, 3]].tolist() == [9, 0]
+    with pytest.raises(InputError, match="line 4, status='test'"):
+        read_file("events_file", text.replace("active", "test"))
+    assert not read_file("events_file", "start,end,announced\n").events.is_active.any()
+
+
+def format_weather(temperature_by_year, irradiances=(500,)):
+    records = [
+        f"{year},7,{day},{hour},0,?,{temperature},0,0,0,0,0,0,{irradiance},0,0"
+        for year, temperature in temperature_by_year.items()
+        for day in range(1, 12)
+        for hour in range(1, 25)
+        for irradiance in irradiances
+    ]
+    return "\n".join([*WEATHER_LINES[:7], f"DATA PERIODS,1,{len(irradiances)}", *records])
+
+
+def test_weather_averages_records_of_the_calendars_year(read_file):
+    weather = read_file("weather_file", format_weather({2026: 30, 2027: 20}, (900, 300))).weather
+    assert (set(weather.temperature.flat), set(weather.irradiance.flat)) == ({30}, {0.6})
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("", "the file is empty"),
+        (format_weather({2024: 30, 2025: 20}), r"in 2026, but in each of \[2024, 2025\]"),
+        (format_weather({2026: 30}, (1, 2)).replace("PERIODS,1,2", "PERIODS,1,1"), "2 records for month=7"),
+        (format_weather({2026: -2}), "cooling but no heating"),
+    ],
+    ids=lambda value: value[:20],
+)
+def test_unusable_weather_is_refused(read_file, text, message):
+    with pytest.raises(InputError, match=message):
+        read_file("weather_file", text)

@@ -1,3 +1,5 @@
+import gc
+
 import gymnasium
 import numpy as np
 import pytest
@@ -35,7 +37,9 @@ def create_from_table(**table):
 
 
 def test_registered_building_passes_the_gymnasium_checker():
-    environment = gymnasium.make("fleetgrad.envs.building_environment:fleetgrad/Building-v0", member_index=7)
+    environment = gymnasium.make(
+        "fleetgrad.envs.building_environment:fleetgrad/Building-v0", member_index=7, render_mode=None
+    )
     check_env(environment.unwrapped)
     nameplates = [environment.reset(seed=seed)[0][-4:] for seed in (0, 1)]
     np.testing.assert_array_equal(*nameplates)
@@ -159,3 +163,64 @@ def test_step_result_of_the_old_gym_interface_is_refused(monkeypatch):
     task = create_from_table(name="gymnasium:EchoEnvironment", horizon=3)
     with pytest.raises(InputError, match="expected a tuple of 5 values"):
         task.start_episodes("fleet", INDEXES, INDEXES).step(np.zeros((len(INDEXES), 1)))
+
+
+class MeterEnvironment(EchoEnvironment):
+    """Observes a value from 0 to `limit`, and declares the given bounds."""
+
+    def __init__(self, low, high, limit):
+        self.observation_space = gymnasium.spaces.Box(low, high, (1,))
+        self.limit = limit
+
+    def reset(self, *, seed=None, options=None):
+        self.observation = np.random.default_rng(seed).uniform(0, self.limit, 1)
+        return self.observation, {}
+
+
+gymnasium.register("Meter-v0", MeterEnvironment, max_episode_steps=3)
+gymnasium.register("Normalized-v0", lambda: gymnasium.wrappers.NormalizeObservation(EchoEnvironment()))
+
+
+def test_large_bound_gives_the_scale_only_if_values_are_of_its_order():
+    def get_scaling(low, high, limit):
+        task = create_from_table(name="Meter-v0", options={"low": low, "high": high, "limit": limit})
+        return task.observation_schema["observation_0"][1:]
+
+    assert get_scaling(0, 4e6, 4e6) == (2e6, 2e6)
+    assert get_scaling(0, 1e8, 3) == (0, 1)
+    for bound in (1e8, np.inf):
+        with pytest.raises(InputError, match=r"observation 0 reaches .* observation_scale"):
+            get_scaling(-bound, bound, 5e4)
+
+
+def test_wrapper_with_running_statistics_is_refused():
+    with pytest.raises(InputError, match="NormalizeObservation are not saved"):
+        create_from_table(name="Normalized-v0", horizon=3)
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value", "message"),
+    [
+        ("action_space", [EchoEnvironment.action_space], "action_space is a list"),
+        ("reset", lambda self: None, r"expected reset\(self, \*, seed=None"),
+        ("reset", lambda self, seed: ({"a": 1}, {}), "cannot convert observation"),
+    ],
+)
+def test_other_interface_than_gymnasiums_is_refused(monkeypatch, attribute, value, message):
+    monkeypatch.setattr(EchoEnvironment, attribute, value)
+    monkeypatch.setattr(gymnasium, "EchoEnvironment", EchoEnvironment, raising=False)
+    with pytest.raises(InputError, match=message):
+        create_from_table(name="gymnasium:EchoEnvironment", horizon=3).start_episodes(
+            "fleet", INDEXES, INDEXES
+        )
+
+
+@pytest.mark.parametrize(("member_options", "created_count"), [({}, 6), ({"value": [1, 2]}, 7)])
+def test_every_instance_is_closed_once(monkeypatch, member_options, created_count):
+    gc.collect()
+    closed = []
+    monkeypatch.setattr(EchoEnvironment, "close", lambda self: closed.append(self))
+    create_from_table(name="Echo-v0", member_options=member_options).start_episodes("fleet", INDEXES, INDEXES)
+    for _ in range(2):
+        gc.collect()
+    assert len(closed) == len(set(closed)) == created_count

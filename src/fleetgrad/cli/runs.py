@@ -1,5 +1,6 @@
 """Options, progress display and output shared by the commands that run a scenario."""
 
+import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,14 +18,19 @@ from fleetgrad.errors import InputError
 if TYPE_CHECKING:  # `--help` does not wait for the simulator's imports
     from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 
+_MIN_FREE_BYTES = 2 * 2**20
+"""The default policy, its report and the plot take about half of this."""
+
 
 def create_output_directory(path: Path | None) -> Path | None:
     """An option's callback, so that an unusable directory is refused before the run instead of after it."""
     if path is not None:
         try:
             path.mkdir(parents=True, exist_ok=True)
+            with tempfile.TemporaryFile(dir=path) as file:
+                file.write(bytes(_MIN_FREE_BYTES))
         except OSError as error:
-            raise InputError(f"cannot create output_directory={path}: {error}") from error
+            raise InputError(f"cannot write to output_directory={path}: {error}") from error
     return path
 
 
@@ -107,4 +113,7 @@ def print_run_result(result: "RunResult", output_directory: Path | None, as_json
     if output_directory is not None:
         from fleetgrad.simulation.outputs import save_outputs  # Matplotlib is slow to import
 
-        save_outputs(result, output_directory)
+        try:
+            save_outputs(result, output_directory)
+        except OSError as error:
+            raise InputError(f"cannot write to output_directory={output_directory}: {error}") from error

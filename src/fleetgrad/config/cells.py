@@ -3,10 +3,9 @@
 import math
 import re
 import unicodedata
-from datetime import UTC, datetime, time, timedelta, tzinfo
+from datetime import datetime, time, timedelta, tzinfo
 
 from dateutil import parser as date_parser
-from dateutil import tz
 
 
 class CellError(ValueError):
@@ -27,8 +26,13 @@ _INTEGER_PATTERN = re.compile(r"([+-]?\d{1,30})(?:[.,]0{1,2})?|[1-9]\d{0,2}(?:[,
 _NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
 TIME_OF_DAY_PATTERN = re.compile(r"\d{1,2}(?::\d\d){1,2}\s*(?:[AP]M)?|\d{1,2}\s*[AP]M", re.IGNORECASE)
 _FRACTIONAL_TIME_PATTERN = re.compile(r"\d[ T]\d\d(?::\d\d)?[.,]\d+(?:Z|[+-][\d:]+)?$")
-_MIN_UTC_OFFSET = timedelta(hours=-12)
-_END_OF_DAY_PATTERN = re.compile(r"(?<=[ T])24(?=:00(?::00)?(?![\d:]))")
+_RANGE_PATTERN = re.compile(
+    r"(?<![\dT:])(\d\d?:\d\d(:[\d.]+)?\s*(?:[AP]M)?|\d\d?\s*[AP]M|(?<=\d )\d\d?)\s*[-\u2013]\s*"
+    r"(\d\d?):?(\d\d)?(:\d\d)?\s*([AP]M)?$",
+    re.IGNORECASE,
+)
+_MAX_NEGATIVE_OFFSET_HOURS = 12
+END_OF_DAY_PATTERN = re.compile(r"(?<![^ T])24(?=:00(?::00)?(?![\d:]))")
 
 
 def _normalize_number(text: str) -> str:
@@ -104,7 +108,7 @@ def _resolve_offset(name: str | None, offset_seconds: int | None) -> int | None:
 def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
     # dateutil reads UTC+2 in the POSIX sense, as two hours behind UTC.
     text = re.sub(r"(?:UTC|GMT)\s*(?=[+-])", "", unicodedata.normalize("NFKC", text).upper())
-    text, midnight_count = _END_OF_DAY_PATTERN.subn("00", text)
+    text, midnight_count = END_OF_DAY_PATTERN.subn("00", text)
     if re.fullmatch(r"\d{1,7}([.,]\d*)?", text):
         raise ValueError("a plain number; format the column as a date and time")
     if _FRACTIONAL_TIME_PATTERN.search(text):  # `fromisoformat` would read 16.30 as 16:00:00.3
@@ -124,36 +128,54 @@ def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
         )
         if value != other:
             raise ValueError("the year, month or day is missing") from None
-    if (value.utcoffset() or timedelta()) < _MIN_UTC_OFFSET:  # 16:00-19:00
+    if (value.utcoffset() or timedelta()) < timedelta(hours=-_MAX_NEGATIVE_OFFSET_HOURS):
         raise ValueError("a range of times, or a UTC offset below -12:00; write one time per cell")
     return value + timedelta(days=midnight_count)
 
 
-def parse_timestamps(texts: list[str], time_zone: tzinfo) -> list[datetime]:
-    """Return UTC times. A local time that daylight saving repeats must appear twice, or carry an offset."""
+def _refuse_ranges(texts: list[str], values: list[datetime], time_zone: tzinfo) -> None:
+    """`08:00-09:00` is a range or a time with a UTC offset. Accept it only if the column shows an offset."""
+    offset_hours: dict[int, int] = {}
+    problem = "a range of times? Put its end in an `end` column, or write an offset as 2026-07-01T16:00-06:00"
+    for index, text in enumerate(texts):
+        if match := _RANGE_PATTERN.search(text):
+            if match[5] or match[6] or values[index].tzinfo is None:
+                raise CellError(index, problem)
+            if not match[2]:  # a range does not have seconds in its start only
+                offset_hours[index] = int(match[3])
+    if not offset_hours:
+        return
+    times = [values[index] for index in offset_hours]
+    is_constant = max(offset_hours.values()) - min(offset_hours.values()) <= 1
+    is_local = all(value.utcoffset() == value.astimezone(time_zone).utcoffset() for value in times)
+    ends_before_start = any(values[index].hour >= hours for index, hours in offset_hours.items())
+    if not (is_constant and ends_before_start and (is_local or len({value.hour for value in times}) > 2)):
+        raise CellError(min(offset_hours), problem)
+
+
+def parse_datetimes(texts: list[str], time_zone: tzinfo) -> list[datetime]:
+    """Return the times as written: those without a UTC offset are naive."""
     is_day_first = _infer_day_first(texts)
     values = []
-    repeated_times: dict[datetime, list[int]] = {}
     for index, text in enumerate(texts):
         try:
-            value = _parse_timestamp(text, is_day_first)
-            if value.tzinfo is None:
-                if not tz.datetime_exists(value, time_zone):
-                    raise ValueError(f"daylight saving skips this time in time_zone={time_zone}")
-                if tz.datetime_ambiguous(value, time_zone):
-                    repeated_times.setdefault(value, []).append(index)
-                value = value.replace(tzinfo=time_zone, fold=len(repeated_times.get(value, ())) > 1)
-            values.append(value.astimezone(UTC))
+            values.append(_parse_timestamp(text, is_day_first))
         except (ValueError, OverflowError) as error:
             raise CellError(index, f"expected a date and time such as 2026-07-01 16:00 ({error})") from error
-    for indexes in repeated_times.values():
-        if len(indexes) != 2:
-            raise CellError(indexes[0], f"this time occurs twice in time_zone={time_zone}; add a UTC offset")
+        if not 1900 <= values[-1].year <= 9998:
+            raise CellError(index, "expected a year from 1900 to 9998")
+    _refuse_ranges(texts, values, time_zone)
     return values
 
 
 def parse_times_of_day(texts: list[str]) -> list[time]:
+    """24:00 is returned as 00:00."""
+    values = []
     for index, text in enumerate(texts):
-        if not TIME_OF_DAY_PATTERN.fullmatch(text):
-            raise CellError(index, "expected a time of day such as 16:00")
-    return [value.time() for value in parse_timestamps([f"2000-01-01 {text}" for text in texts], UTC)]
+        try:
+            if not TIME_OF_DAY_PATTERN.fullmatch(text):
+                raise ValueError(text)
+            values.append(_parse_timestamp(f"2000-01-01 {text}", is_day_first=False).time())
+        except ValueError as error:
+            raise CellError(index, "expected a time of day such as 16:00") from error
+    return values

@@ -36,7 +36,20 @@ class SimulatorConfig(Section, frozen=True):
     """Scales the spread of buildings and days. At 0 only the forecast errors vary."""
 
 
-class CalendarConfig(Section, frozen=True):
+class FileFormat(Section, frozen=True, omit_defaults=True):
+    """How to read a CSV export whose columns do not have the default names."""
+
+    columns: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+    """The header for each role, such as start = "Interval Begin"."""
+    select: dict[str, str] = {}  # noqa: RUF012
+    """Only the rows that have these values, by header, are read."""
+    ignored_columns: tuple[str, ...] = ()
+    """Headers of columns that do not change the meaning of a row."""
+    time_zone: str = ""
+    """The IANA zone of the file's times without an offset, if it is not the calendar's."""
+
+
+class CalendarConfig(Section, frozen=True, omit_defaults=True):
     """Recorded days. Each file that is given replaces its synthetic counterpart."""
 
     time_zone: str
@@ -49,8 +62,14 @@ class CalendarConfig(Section, frozen=True):
     """CSV with the columns start and price."""
     events_file: str = ""
     """CSV with the columns start, end and optionally announced."""
+    price_unit: str = ""
+    """Such as EUR/MWh or cents/kWh. If empty, the unit that the file states, or else currency per kWh."""
+    tariff_format: FileFormat = FileFormat()
+    events_format: FileFormat = FileFormat()
 
     def __post_init__(self) -> None:
+        if self.first_day.year < 1900 or self.last_day.year > 9998:
+            raise InputError(f"first_day={self.first_day}, last_day={self.last_day}: expected 1900 to 9998")
         day_count = (self.last_day - self.first_day).days + 1
         if not MIN_CALENDAR_DAYS <= day_count <= MAX_CALENDAR_DAYS:
             raise InputError(

@@ -1,5 +1,6 @@
 """The `[policy]` and `[learning]` tables."""
 
+from itertools import pairwise
 from typing import Annotated, Literal
 
 from msgspec import Meta
@@ -9,6 +10,8 @@ from fleetgrad.config.files import Section
 PositiveInt = Annotated[int, Meta(ge=1)]
 Divergence = Annotated[float, Meta(gt=0, le=1000)]
 """A mean KL divergence per step of an episode."""
+MAX_HIDDEN_WEIGHT_COUNT = 2**24
+MAX_LAYER_COUNT = 64
 
 
 class PolicyConfig(Section, frozen=True):
@@ -26,6 +29,12 @@ class PolicyConfig(Section, frozen=True):
     def __post_init__(self) -> None:
         if self.block_count & (self.block_count - 1):
             raise ValueError(f"block_count={self.block_count} is not a power of two")
+        weight_count = sum(first * second for first, second in pairwise(self.hidden_sizes))
+        if weight_count > MAX_HIDDEN_WEIGHT_COUNT or len(self.hidden_sizes) > MAX_LAYER_COUNT:
+            raise ValueError(
+                f"hidden_sizes has {len(self.hidden_sizes)} layers with {weight_count} weights between them; "
+                f"the limits are {MAX_LAYER_COUNT} and {MAX_HIDDEN_WEIGHT_COUNT}"
+            )
 
 
 class LearningConfig(Section, frozen=True):

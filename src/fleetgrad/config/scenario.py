@@ -32,7 +32,7 @@ class JobConfig(Section, frozen=True):
 class FleetConfig(Section, frozen=True):
     """The simulated controllers. Each model is a built-in name or an import path, with its options."""
 
-    enrolled_count: Count = 20_000
+    enrolled_count: Annotated[int, Meta(ge=1, le=10_000_000)] = 20_000
     online_count: Count = 3000
     adversary_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.2
     """The share of `online_count` that is adversarial. These agents are always online."""
@@ -57,7 +57,7 @@ class FleetConfig(Section, frozen=True):
 
 
 class EvaluationConfig(Section, frozen=True):
-    episode_count: Count = 2000
+    episode_count: Annotated[int, Meta(ge=1, le=1_000_000)] = 2000
     """Held-out episodes, each in its own building."""
     interval_rounds: Count = 10
 

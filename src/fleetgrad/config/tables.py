@@ -7,9 +7,9 @@ the header, empty rows and repeated headers. The encoding is UTF-8, with or with
 import csv
 import io
 import re
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
-from datetime import datetime, time, tzinfo
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +20,7 @@ from fleetgrad.errors import InputError
 MAX_FILE_BYTES = 512 * 2**20
 MAX_HEADER_LINE = 50
 _DELIMITERS = ",;\t|"
+_SPACE_PATTERN = re.compile("[\u00a0\u2000-\u200a\u202f\u205f\u3000]")
 
 Value = TypeVar("Value")
 
@@ -33,48 +34,59 @@ class Table:
     columns: dict[str, list[str]]
     """Every named column, in file order. Names are in lower case with underscores: `Agent ID` is agent_id."""
     line_numbers: list[int]
+    headers: dict[str, str]
+    """Each column's header as the file spells it."""
 
     def create_error(self, row_index: int, column: str, problem: str) -> InputError:
         value = self.columns[column][row_index]
         return InputError(f"{self.path}, line {self.line_numbers[row_index]}, {column}={value!r}: {problem}")
 
-    def _parse_column(self, column: str, parse: Callable[[list[str]], list[Value]]) -> list[Value]:
+    def select_rows(self, row_indexes: Iterable[int]) -> "Table":
+        indexes = list(row_indexes)
+        columns = {name: [texts[index] for index in indexes] for name, texts in self.columns.items()}
+        return replace(self, columns=columns, line_numbers=[self.line_numbers[index] for index in indexes])
+
+    def parse_column(self, column: str, parse: Callable[[list[str]], list[Value]]) -> list[Value]:
         try:
             return parse(self.columns[column])
         except cells.CellError as error:
             raise self.create_error(error.row_index, column, error.problem) from error
 
     def parse_integers(self, column: str) -> list[int]:
-        return self._parse_column(column, cells.parse_integers)
+        return self.parse_column(column, cells.parse_integers)
 
     def parse_numbers(self, column: str) -> list[float]:
-        return self._parse_column(column, lambda texts: cells.parse_numbers(texts, self.delimiter == ","))
-
-    def parse_times_of_day(self, column: str) -> list[time]:
-        return self._parse_column(column, cells.parse_times_of_day)
-
-    def parse_timestamps(self, column: str, time_zone: tzinfo) -> list[datetime]:
-        """Return UTC times. A value without an offset is a local time in `time_zone`."""
-        return self._parse_column(column, lambda texts: cells.parse_timestamps(texts, time_zone))
+        return self.parse_column(column, lambda texts: cells.parse_numbers(texts, self.delimiter == ","))
 
 
-def _normalize_name(text: str) -> str:
+def normalize_name(text: str) -> str:
     return re.sub(r"[\W_]+", "_", text.casefold()).strip("_")
 
 
-def _read_text(path: Path) -> str:
+def normalize_spaces(text: str) -> str:
+    """Replace non-breaking and other typographic spaces with U+0020."""
+    return text if text.isascii() else _SPACE_PATTERN.sub(" ", text)
+
+
+@contextmanager
+def translate_read_errors(path: Path) -> Iterator[None]:
     try:
-        size = path.stat().st_size
-        if size > MAX_FILE_BYTES:
-            raise InputError(f"{path}: size={size} bytes exceeds the limit of {MAX_FILE_BYTES}")
-        return path.read_text(encoding="utf-8-sig")
+        yield
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: not UTF-8 text ({error}); save the file as CSV UTF-8") from error
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def _split_rows(
+def read_text(path: Path, encoding: str = "utf-8-sig") -> str:
+    with translate_read_errors(path):
+        size = path.stat().st_size
+        if size > MAX_FILE_BYTES:
+            raise InputError(f"{path}: size={size} bytes exceeds the limit of {MAX_FILE_BYTES}")
+        return normalize_spaces(path.read_text(encoding=encoding))
+
+
+def split_rows(
     path: Path, lines: Iterator[str], delimiter: str, first_line: int
 ) -> Iterator[tuple[int, list[str]]]:
     """Yield (number of the row's first line, cells)."""
@@ -88,44 +100,60 @@ def _split_rows(
         raise InputError(f"{path}, line {line_number}: invalid quoting or field size ({error})") from error
 
 
-def _find_header(
-    path: Path, lines: Iterator[str], required_columns: Sequence[str]
+def find_header(
+    path: Path, lines: Iterator[str], required_columns: Sequence[str], advice: str = ""
 ) -> tuple[int, str, list[str]]:
-    """Consume `lines` up to the first that names every required column. Return (line, delimiter, names)."""
-    closest: list[str] = []
-    required = set(required_columns)
+    """Consume `lines` up to the first that names every required column. Return (line, delimiter, cells).
+
+    `required_columns` are regular expressions for normalized names. `advice` describes them in the error.
+    """
+    closest: tuple[int, int, list[str]] = (0, 0, [])
     for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE), 1):
         for delimiter in sorted(_DELIMITERS, key=line.count, reverse=True):
             row = next(
                 csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), []
             )
-            names = [_normalize_name(cell) for cell in row]
-            if required.issubset(names):
-                return line_number, delimiter, names
-            closest = max(closest, names, key=lambda found: (len(required.intersection(found)), any(found)))
+            names = list(filter(None, map(normalize_name, row)))
+            if len({cell.rstrip().endswith(":") for cell in row if cell.strip()}) > 1:
+                break  # a title such as `Name:,Device export`
+            match_count = sum(any(re.fullmatch(key, name) for name in names) for key in required_columns)
+            if match_count == len(required_columns):
+                for name in names:
+                    if names.count(name) > 1:
+                        raise InputError(
+                            f"{path}, line {line_number}: column {name!r} appears more than once"
+                        )
+                return line_number, delimiter, [cell.strip() for cell in row]
+            closest = max(closest, (match_count, len(names), names), key=lambda candidate: candidate[:2])
     raise InputError(
-        f"{path}: no header with the columns {', '.join(required_columns)} in the first {MAX_HEADER_LINE} "
-        f"lines; the closest line has {', '.join(closest)[:200]!r}"
+        f"{path}: the first {MAX_HEADER_LINE} lines have no header with the columns "
+        f"{advice or ', '.join(required_columns)}; the closest line has {', '.join(closest[2])[:400]!r}"
     )
 
 
-def read_table(path: Path, required_columns: Sequence[str]) -> Table:
-    """Read the rows below the header, which is the first line that names all of `required_columns`."""
-    lines = io.StringIO(_read_text(path))
-    header_line, delimiter, names = _find_header(path, lines, required_columns)
-    for name in filter(None, names):
-        if names.count(name) > 1:
-            raise InputError(f"{path}, line {header_line}: column {name!r} appears more than once")
+def read_table(path: Path, required_columns: Sequence[str], advice: str = "") -> Table:
+    """Read the rows below the header that `find_header` finds."""
+    lines = io.StringIO(read_text(path))
+    header_line, delimiter, headers = find_header(path, lines, required_columns, advice)
+    names = [normalize_name(header) for header in headers]
     width = max(index for index, name in enumerate(names) if name) + 1
-    key_index = names.index(required_columns[0])
-    key_initials = (required_columns[0][0], required_columns[0][0].upper())
+    key_index = next(index for index, name in enumerate(names) if re.fullmatch(required_columns[0], name))
+    key = headers[key_index]
+    key_spellings = {key, key.lower(), key.upper(), key.title(), names[key_index]}
 
     # One flat list, because a list per row makes the garbage collector the bottleneck on large files.
     values: list[str] = []
     line_numbers = []
-    for line_number, row in _split_rows(path, lines, delimiter, header_line + 1):
+    for line_number, row in split_rows(path, lines, delimiter, header_line + 1):
         if not "".join(row).strip():
             continue
+        if not key_spellings.isdisjoint(map(str.rstrip, row)):
+            if list(map(normalize_name, row[:width])) == names[:width] and not "".join(row[width:]).strip():
+                continue
+            raise InputError(
+                f"{path}, line {line_number}: a header that differs from line {header_line}; "
+                "delete any title rows, and keep one table per file"
+            )
         if len(row) != width:
             if "".join(row[width:]).strip():
                 raise InputError(
@@ -133,9 +161,7 @@ def read_table(path: Path, required_columns: Sequence[str]) -> Table:
                     f"quote any value that contains {delimiter!r}"
                 )
             row = (row + [""] * width)[:width]
-        if row[key_index].startswith(key_initials) and list(map(_normalize_name, row)) == names[:width]:
-            continue
         values += row
         line_numbers.append(line_number)
     columns = {name: list(map(str.strip, values[index::width])) for index, name in enumerate(names) if name}
-    return Table(path, delimiter, columns, line_numbers)
+    return Table(path, delimiter, columns, line_numbers, dict(zip(names, headers, strict=True)))

@@ -13,6 +13,7 @@ from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.files import convert_table
 from fleetgrad.envs.buildings.days import HOUR_COUNT
 from fleetgrad.envs.buildings.task import BuildingEpisodes, BuildingTask
+from fleetgrad.errors import InputError
 
 
 class BuildingEnvironment(gymnasium.Env[FloatArray, FloatArray]):
@@ -20,7 +21,11 @@ class BuildingEnvironment(gymnasium.Env[FloatArray, FloatArray]):
 
     _episodes: BuildingEpisodes
 
-    def __init__(self, member_index: int | None = None, **settings: Any) -> None:
+    def __init__(self, member_index: int | None = None, render_mode: None = None, **settings: Any) -> None:
+        if render_mode is not None:
+            raise InputError(
+                f"fleetgrad/Building-v0 does not render; render_mode={render_mode!r} must be None"
+            )
         self._task = BuildingTask(convert_table(settings, EnvironmentConfig, "fleetgrad/Building-v0"))
         self._member_index = member_index
         limit = np.finfo(np.float32).max

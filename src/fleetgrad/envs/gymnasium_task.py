@@ -1,14 +1,18 @@
 """Any Gymnasium environment as a `Task`: one environment instance per row."""
 
+import atexit
 import math
 import re
+import weakref
 from collections.abc import Callable
 from functools import cached_property, partial
+from operator import methodcaller
 from typing import Any, TypeAlias, cast
 
 import gymnasium
 import numpy as np
 from gymnasium import spaces
+from gymnasium.wrappers.utils import RunningMeanStd
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
@@ -21,7 +25,15 @@ from fleetgrad.policy.spec import ActionKind
 Environment: TypeAlias = gymnasium.Env[Any, Any]
 
 _TUNING_ROW_COUNT = 16
-_LARGEST_REAL_BOUND = 1e6  # a larger bound, such as the float32 maximum, stands for "unbounded"
+_LARGEST_TRUSTED_BOUND = 1e6  # a larger bound, such as 1e8, often stands for "unbounded"
+_LARGEST_UNSCALED_VALUE = 100  # a larger input saturates the policy's first layer
+_MIN_USED_RANGE_FRACTION = 0.1
+_SAMPLE_ROW_COUNT, _SAMPLE_STEP_COUNT = 4, 200
+
+
+def _drain_environments(environments: dict[int, Environment], release: Callable[[Environment], None]) -> None:
+    while environments:
+        release(environments.popitem()[1])
 
 
 class GymnasiumEpisodes:
@@ -29,10 +41,18 @@ class GymnasiumEpisodes:
         self._task = task
         self._running = dict(enumerate(environments))
         self._step_count = 0
-        self._observations = np.empty((len(environments), len(task.observation_names)))
+        self.raw_observations = np.empty((len(environments), len(task.observation_names)))
+        weakref.finalize(self, _drain_environments, self._running, task.release_environment).atexit = False
         for row, environment in self._running.items():
-            result = self._require_tuple("reset", environment.reset(seed=seeds[row]), 2)
-            self._store_observation(row, result[0])
+            try:
+                result = environment.reset(seed=seeds[row])
+            except TypeError as error:
+                if "argument 'seed'" not in str(error) and "reset()" not in str(error):
+                    raise
+                raise InputError(
+                    f"environment {task.name!r}: {error}; expected reset(self, *, seed=None, options=None)"
+                ) from error
+            self._store_observation(row, self._require_tuple("reset", result, 2)[0])
 
     def _require_tuple(self, method_name: str, result: Any, length: int) -> tuple[Any, ...]:
         if not (isinstance(result, tuple) and len(result) == length):
@@ -42,7 +62,13 @@ class GymnasiumEpisodes:
             )
         return result
 
-    def _require_size(self, name: str, values: FloatArray, size: int) -> FloatArray:
+    def _convert_values(self, name: str, value: Any, flatten: Callable[[Any], Any], size: int) -> FloatArray:
+        try:
+            values: FloatArray = np.asarray(flatten(value), np.float64)
+        except (TypeError, ValueError, LookupError) as error:
+            raise InputError(
+                f"environment {self._task.name!r}: cannot convert {name}={value!r:.200} to numbers ({error})"
+            ) from error
         if values.size != size:
             raise InputError(
                 f"environment {self._task.name!r}: {name} has {values.size} values; expected {size}"
@@ -50,8 +76,8 @@ class GymnasiumEpisodes:
         return values
 
     def _store_observation(self, row: int, observation: Any) -> None:
-        values = self._task.flatten_observation(observation)
-        self._observations[row] = self._require_size("observation", values, self._observations.shape[1])
+        flatten, size = self._task.flatten_observation, self.raw_observations.shape[1]
+        self.raw_observations[row] = self._convert_values("observation", observation, flatten, size)
 
     def _require_finite(self, name: str, values: FloatArray) -> FloatArray:
         if not np.isfinite(values).all():
@@ -59,7 +85,7 @@ class GymnasiumEpisodes:
         return values
 
     def get_observations(self) -> FloatArray:
-        return self._task.scale_observations(self._require_finite("observation", self._observations))
+        return self._task.scale_observations(self._require_finite("observation", self.raw_observations))
 
     def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
         native_actions = self._task.convert_actions(actions)
@@ -69,7 +95,7 @@ class GymnasiumEpisodes:
             result = self._require_tuple("step", environment.step(native_actions[row]), 5)
             observation, reward, is_terminated, is_truncated, _ = result
             self._store_observation(row, observation)
-            rewards[row] = self._require_size("reward", np.asarray(reward), 1).item()
+            rewards[row] = self._convert_values("reward", reward, np.asarray, 1).item()
             if is_terminated or is_truncated or self._step_count == self._task.horizon:
                 self._task.release_environment(self._running.pop(row))
             else:
@@ -77,26 +103,19 @@ class GymnasiumEpisodes:
         return self._require_finite("reward", rewards), finished
 
 
-def _describe_observations(
-    config: EnvironmentConfig, space: spaces.Space[Any]
-) -> dict[str, ObservationField]:
-    flat_space = spaces.flatten_space(space) if space.is_np_flattenable else None
-    if not isinstance(flat_space, spaces.Box):
-        raise InputError(f"environment {config.name!r}: observation_space={space} has no fixed size")
-    low, high = flat_space.low.astype(np.float64), flat_space.high.astype(np.float64)
-    is_bounded = (np.maximum(np.abs(low), np.abs(high)) < _LARGEST_REAL_BOUND) & (low < high)
-    low, high = np.where(is_bounded, low, -1.0), np.where(is_bounded, high, 1.0)
-    offsets = config.observation_offset or ((low + high) / 2).tolist()
-    scales = config.observation_scale or ((high - low) / 2).tolist()
-    for name, values in (("observation_offset", offsets), ("observation_scale", scales)):
-        if len(values) != len(low):
+def _check_interface(name: str, environment: Environment) -> None:
+    for attribute in ("observation_space", "action_space"):
+        if not isinstance(space := getattr(environment, attribute, None), spaces.Space):
             raise InputError(
-                f"{name} has {len(values)} values, but {config.name!r} has {len(low)} observations"
+                f"environment {name!r}: {attribute} is a {type(space).__name__}; expected one gymnasium.Space"
             )
-    return {
-        f"observation_{index}": ObservationField("element of the flattened observation", offset, scale)
-        for index, (offset, scale) in enumerate(zip(offsets, scales, strict=True))
-    }
+    while isinstance(environment, gymnasium.Wrapper):
+        if any(isinstance(value, RunningMeanStd) for value in vars(environment).values()):
+            raise InputError(
+                f"environment {name!r}: the running statistics of {type(environment).__name__} are "
+                "not saved with the policy; remove it, and set observation_offset and observation_scale"
+            )
+        environment = environment.env
 
 
 def _has_finite_range(space: spaces.Box) -> bool:
@@ -115,15 +134,22 @@ class GymnasiumTask:
         # If all instances are alike they are reused, because creating one can cost more than an episode.
         self._is_reusable = not (config.member_options or config.simulator_options)
         self._idle_environments: list[Environment] = []
+        self._open_environments = {id(sample): sample}
+        # Registered here, so that it runs before the exit handlers of the environment's own libraries.
+        atexit.register(
+            weakref.finalize(self, _drain_environments, self._open_environments, methodcaller("close"))
+        )
 
+        _check_interface(self.name, sample)
         horizon = config.horizon or (sample.spec.max_episode_steps if sample.spec else None)
         if horizon is None:
             raise InputError(f"environment {self.name!r} has no max_episode_steps; set environment.horizon")
         self.horizon = horizon
-        self.observation_schema = _describe_observations(config, sample.observation_space)
-        self.observation_names = tuple(self.observation_schema)
-        self._offsets = np.array([field.offset for field in self.observation_schema.values()])
-        self._scales = np.array([field.scale for field in self.observation_schema.values()])
+        flat_space = sample.observation_space
+        flat_space = spaces.flatten_space(flat_space) if flat_space.is_np_flattenable else flat_space
+        if not isinstance(flat_space, spaces.Box):
+            raise InputError(f"environment {self.name!r}: observation_space={flat_space} has no fixed size")
+        self.observation_names = tuple(f"observation_{index}" for index in range(flat_space.low.size))
         self.flatten_observation: Callable[[Any], Any] = (
             np.ravel
             if isinstance(sample.observation_space, spaces.Box)
@@ -143,6 +169,53 @@ class GymnasiumTask:
                 f"environment {self.name!r}: action_space={space}; expected Discrete or a bounded float Box"
             )
         self.release_environment(sample)
+        self._offsets, self._scales = self._choose_scaling(flat_space)
+        self.observation_schema = {
+            name: ObservationField("element of the flattened observation", float(offset), float(scale))
+            for name, offset, scale in zip(self.observation_names, self._offsets, self._scales, strict=True)
+        }
+
+    def _sample_observations(self) -> FloatArray:
+        """Return the raw observations of a few seeded episodes with random actions. Non-finite ones are 0."""
+        indexes, rng = np.arange(_SAMPLE_ROW_COUNT), np.random.default_rng(0)
+        episodes = self.start_episodes("fleet", indexes, indexes)
+        samples = [episodes.raw_observations.copy()]
+        for _ in range(_SAMPLE_STEP_COUNT):
+            draws = rng.uniform(-1, 1, (len(indexes), self.action_size))
+            _, finished = episodes.step(draws.argmax(axis=1) if self.action_kind == "discrete" else draws)
+            samples.append(episodes.raw_observations.copy())
+            if finished.all():
+                break
+        return np.nan_to_num(np.concatenate(samples), posinf=0, neginf=0)
+
+    def _choose_scaling(self, space: spaces.Box) -> tuple[FloatArray, FloatArray]:
+        """Return (offsets, scales). A very large bound counts only if sampled values are of its order."""
+        config = self._config
+        for name in ("observation_offset", "observation_scale"):
+            if (count := len(getattr(config, name))) not in (0, space.low.size):
+                raise InputError(
+                    f"{name} has {count} values; {self.name!r} has {space.low.size} observations"
+                )
+        low, high = (
+            space.low.astype(np.float64) / 2,
+            space.high.astype(np.float64) / 2,
+        )  # halves cannot overflow
+        is_bounded = (np.maximum(-low, high) < _LARGEST_TRUSTED_BOUND / 2) & (low < high)
+        if not (config.observation_scale or is_bounded.all()):
+            samples = self._sample_observations()
+            magnitudes = np.abs(samples - np.array(config.observation_offset or 0.0)).max(axis=0)
+            is_large = ~is_bounded & (magnitudes > _LARGEST_UNSCALED_VALUE)
+            is_bounded |= is_large & (np.ptp(samples, axis=0) / 2 > _MIN_USED_RANGE_FRACTION * (high - low))
+            for index in np.flatnonzero(is_large & ~is_bounded):
+                raise InputError(
+                    f"environment {self.name!r}: observation {index} reaches {magnitudes[index]:.4g}, and "
+                    f"its bounds [{space.low[index]:g}, {space.high[index]:g}] do not give its scale; set "
+                    "observation_offset and observation_scale so that each value is of order one"
+                )
+        low, high = np.where(is_bounded, low, -0.5), np.where(is_bounded, high, 0.5)
+        return np.array(config.observation_offset or low + high), np.array(
+            config.observation_scale or high - low
+        )
 
     def scale_observations(self, observations: FloatArray) -> FloatArray:
         scaled: FloatArray = ((observations - self._offsets) / self._scales).astype(np.float32)
@@ -160,12 +233,14 @@ class GymnasiumTask:
         try:
             return self._idle_environments.pop()
         except IndexError:
-            return self._create_environment(**options)
+            environment = self._create_environment(**options)
+            self._open_environments[id(environment)] = environment
+            return environment
 
     def release_environment(self, environment: Environment) -> None:
         if self._is_reusable:
             self._idle_environments.append(environment)
-        else:
+        elif self._open_environments.pop(id(environment), None) is not None:
             environment.close()
 
     def start_episodes(
@@ -241,7 +316,7 @@ def create_external_task(config: EnvironmentConfig) -> Task:
             if isinstance(simulator_sample, gymnasium.Env):
                 simulator_sample.close()
         sample = create_environment(**options)
-    except (gymnasium.error.Error, ImportError, TypeError, ValueError) as error:
+    except (gymnasium.error.Error, ImportError, OSError, TypeError, ValueError) as error:
         raise InputError(f"cannot create the environment name={config.name!r}: {error}") from error
     if isinstance(sample, gymnasium.Env):
         return GymnasiumTask(config, create_environment, sample)

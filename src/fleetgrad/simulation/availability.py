@@ -26,9 +26,10 @@ class Churn:
     mean_session_hours: float = 2.0
 
     def __post_init__(self) -> None:
-        if self.mean_session_hours <= 0:
+        if not 0.001 <= self.mean_session_hours <= 1e9:
             raise InputError(
-                f"fleet.availability_options: mean_session_hours={self.mean_session_hours} is not > 0"
+                f"fleet.availability_options: mean_session_hours={self.mean_session_hours}; "
+                "expected 0.001 to 1e9"
             )
 
     def iterate_sessions(self, member_index: int, rng: random.Random) -> Iterator[tuple[float, float]]:

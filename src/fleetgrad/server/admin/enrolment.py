@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from fleetgrad.config.device_file import DeviceRows
 from fleetgrad.config.tables import Table, read_table
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
@@ -17,7 +18,6 @@ from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
 _PUBLIC_KEY_COLUMN_PATTERN = re.compile("pub(lic)?_?key")
-_TOTAL_ROW_PATTERN = re.compile(r"(.* )?(sub-?)?totals?([ :][\d :(),.]*)?|sum:?", re.IGNORECASE)
 _MAX_UNSORTED_DEVICE_COUNT = 100_000
 """Above this, devices are enrolled in agent ID order, so that each entry rewrites few pages of the archive's
 index instead of all of them (journal/admin-writes.md). Below it, they keep the order of the file."""
@@ -98,6 +98,7 @@ def enrol_from_file(
     read_index = client.get_head_index()
     records = client.find_devices(sorted(rows, key=compute_agent_id))  # reads the index sequentially
     changes, keyless_devices, updated_count = [], [], 0
+    device_rows = DeviceRows(table)
     for name, (row_index, device) in rows.items():
         record = records.get(name)
         if record is not None:
@@ -112,8 +113,7 @@ def enrol_from_file(
                 updated_count += 1
         elif device.public_key:
             changes.append(device)
-        elif _TOTAL_ROW_PATTERN.fullmatch(name):
-            problem = "this looks like a total row; delete it, or give its public_key if it is a device"
+        elif problem := device_rows.find_problem(row_index):
             raise table.create_error(row_index, "name", problem)
         elif output_directory is None:
             problem = "a new device needs a public_key, or pass --output-directory to generate its key"

@@ -1,0 +1,213 @@
+"""The start and end of each row of a price, event or meter export."""
+
+import re
+from collections import Counter
+from dataclasses import dataclass, replace
+from datetime import UTC, datetime, time, timedelta, tzinfo
+from functools import partial
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.config import cells
+from fleetgrad.config.columns import ZONE_WORD, Roles
+from fleetgrad.config.environment import FileFormat
+from fleetgrad.config.tables import Table
+from fleetgrad.errors import InputError
+
+HOUR_SECONDS = 3600
+DAY_SECONDS = 24 * HOUR_SECONDS
+_DATED_TIME = r"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?"
+_UNAMBIGUOUS_RANGES = [
+    re.compile(rf"({side})\s*[-\u2013]\s*({side})") for side in (_DATED_TIME, r"\d\d?:\d\d")
+]
+
+
+def load_time_zone(name: str) -> ZoneInfo:
+    try:
+        return ZoneInfo(name)
+    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
+        raise InputError(f"time_zone={name!r}: expected a name such as America/Denver") from error
+
+
+def _convert_to_seconds(values: list[datetime], time_zone: tzinfo) -> FloatArray:
+    """Return Unix times with shape (2, rows): by the UTC offset before, and after, a change of the clocks."""
+    return np.array(
+        [[v.replace(tzinfo=v.tzinfo or time_zone, fold=fold).timestamp() for v in values] for fold in (0, 1)]
+    )
+
+
+def _round_inclusive_ends(ends: FloatArray) -> FloatArray:
+    """Exports write the end 16:00 also as 15:59 or 15:59:59."""
+    shortfalls = -ends % 300
+    rounded: FloatArray = ends + shortfalls * ((shortfalls == 60) | (shortfalls <= 1))
+    return rounded
+
+
+@dataclass(frozen=True)
+class Intervals:
+    """Unix times, by row."""
+
+    starts: FloatArray
+    ends: FloatArray | None
+    is_skipped: BoolArray
+    """The start is a local time that daylight saving skips."""
+    is_ambiguous: BoolArray
+    """The start is a local time that daylight saving repeats, and the row order does not resolve it."""
+
+
+class TimeColumns:
+    """Reads the columns with the roles start, end, date and end_date."""
+
+    def __init__(self, table: Table, roles: Roles, time_zone: str, file_format: FileFormat) -> None:
+        self._table, self._roles = table, dict(roles)
+        self._is_zone_explicit = bool(file_format.time_zone)
+        self._time_zone = load_time_zone(file_format.time_zone or time_zone)
+        self.column = roles.get("start") or roles["end"]
+        """The column that identifies a row's time in messages."""
+        self._texts = {role: table.columns[name] for role, name in roles.items()}
+        for pattern in _UNAMBIGUOUS_RANGES if "end" not in roles else ():
+            ranges = [match for text in self._texts["start"] if (match := pattern.fullmatch(text))]
+            if ranges and len(ranges) == len(table.line_numbers):
+                self._roles["end"] = self.column
+                self._texts |= {
+                    "start": [match[1] for match in ranges],
+                    "end": [match[2] for match in ranges],
+                }
+        for role in self._roles.keys() & {"start", "end"}:
+            if "hour" in self._roles[role]:
+                self._texts[role] = [re.sub(r"^(\d\d?)$", r"\1:00", text) for text in self._texts[role]]
+        first_texts = self._texts["start" if "start" in roles else "end"][:1]
+        self.is_dated = "date" in roles or not all(map(cells.TIME_OF_DAY_PATTERN.fullmatch, first_texts))
+
+    def _view_role(self, role: str) -> tuple[Table, str]:
+        name = self._roles[role]
+        return replace(self._table, columns={name: self._texts[role]}), name
+
+    def get_time_zone(self, column: str, values: list[datetime]) -> tzinfo:
+        """Return the zone of a column's naive `values`. A zone in its header is applied, or must match."""
+        words = {word for word in column.split("_") if re.fullmatch(ZONE_WORD, word)}
+        if self._is_zone_explicit:
+            return self._time_zone
+        if re.search(r"(utc|gmt)(?!_?\d)(_|$)", column):
+            return UTC
+        for value in values if words else ():
+            if value.tzinfo is None and str(self._time_zone.tzname(value)).lower() not in words:
+                raise InputError(
+                    f"{self._table.path}: the header {self._table.headers[column]!r} names another zone than "
+                    f"{self._time_zone.tzname(value)}; set `time_zone` in the file's format"
+                )
+        return self._time_zone
+
+    def _parse_datetimes(self, role: str, date_role: str = "") -> list[datetime]:
+        table, name = self._view_role(role)
+        parse = partial(cells.parse_datetimes, time_zone=self._time_zone)
+        if date_role not in self._roles:
+            return table.parse_column(name, parse)
+        days = self._parse_datetimes(date_role)
+        if any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts[role])):
+            times = table.parse_column(name, cells.parse_times_of_day)
+            values = [
+                datetime.combine(day, value) + timedelta(days=text.startswith("24"))
+                for day, value, text in zip(days, times, self._texts[role], strict=True)
+            ]
+            for index in range(1, len(values)) if "start" not in self._roles else ():
+                if values[index] == days[index - 1] and times[index - 1].hour == 23:
+                    raise table.create_error(index, name, "write the end of a day as 24:00")
+            return values
+        values = table.parse_column(name, parse)
+        for index, (day, value) in enumerate(zip(days, values, strict=True)):
+            if day != datetime.combine(value, time()):
+                problem = f"expected only the date of {name}={self._texts[role][index]!r}"
+                raise self._table.create_error(index, self._roles[date_role], problem)
+        return values
+
+    def parse_instants(self, role: str) -> FloatArray:
+        values = self._parse_datetimes(role)
+        seconds: FloatArray = _convert_to_seconds(values, self.get_time_zone(self._roles[role], values))[0]
+        return seconds
+
+    def _refuse_hour_ending_starts(self, times: list[time]) -> None:
+        midnights = [index for index, value in enumerate(times) if value == time()]
+        texts = self._texts["start"]
+        is_day_rotated = not self.is_dated and len(times) >= 24 and midnights == [len(times) - 1]
+        if "end" not in self._roles and midnights:
+            has_only_24 = all(cells.END_OF_DAY_PATTERN.search(texts[index]) for index in midnights)
+            if has_only_24 or (is_day_rotated and times[0] < times[1]):
+                problem = "the day ends with this row, so the times are hour-ending; name the column `end`"
+                raise self._table.create_error(midnights[0], self.column, problem)
+
+    def _infer_duration(self, ends: FloatArray) -> float:
+        """Return the spacing of a file that has only ends, such as hour-ending prices."""
+        spacings = np.diff(np.unique(ends))
+        if not len(spacings):
+            raise InputError(f"{self._table.path}: one end does not give a duration; add a `start` column")
+        return float(spacings.min())
+
+    def parse_daily_intervals(self) -> tuple[FloatArray, FloatArray | None]:
+        """Return the (starts, ends) of a file without dates, in seconds after midnight."""
+        seconds = {}
+        for role in sorted(self._roles.keys() & {"start", "end"}):
+            table, name = self._view_role(role)
+            times = table.parse_column(name, cells.parse_times_of_day)
+            seconds[role] = np.array([t.hour * HOUR_SECONDS + t.minute * 60.0 + t.second for t in times])
+        if "end" not in seconds:
+            self._refuse_hour_ending_starts(times)
+            return seconds["start"], None
+        ends = _round_inclusive_ends(seconds["end"])
+        starts = seconds["start"] if "start" in seconds else (ends - self._infer_duration(ends)) % DAY_SECONDS
+        return starts, ends + DAY_SECONDS * (ends <= starts)
+
+    def _parse_ends(self, starts: list[datetime]) -> list[datetime]:
+        if "end_date" in self._roles or not any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts["end"])):
+            return self._parse_datetimes("end", "end_date")
+        table, name = self._view_role("end")
+        ends = []
+        for start, end_time in zip(starts, table.parse_column(name, cells.parse_times_of_day), strict=True):
+            end = datetime.combine(start, end_time, start.tzinfo)
+            is_next_day = end_time == time() or start - end >= timedelta(hours=12)
+            ends.append(end + timedelta(days=is_next_day))
+        return ends
+
+    def parse_intervals(self) -> Intervals:
+        """A repeated local time is resolved only if it appears twice in a file in chronological order."""
+        duration = 0.0
+        if "start" in self._roles:
+            values = self._parse_datetimes("start", "date")
+            self._refuse_hour_ending_starts([value.time() for value in values])
+        else:
+            values = self._parse_datetimes("end", "end_date" if "end_date" in self._roles else "date")
+            duration = self._infer_duration(_convert_to_seconds(values, UTC)[0])
+            values = [value - timedelta(seconds=duration) for value in values]
+        first, second = _convert_to_seconds(values, self.get_time_zone(self.column, values))
+        starts, is_repeated = first.copy(), first < second
+        is_ambiguous = is_repeated.copy()
+        if (np.diff(first[first == second]) >= 0).all():
+            for value, count in Counter(first[is_repeated].tolist()).items():
+                if count == 2:
+                    indexes = np.flatnonzero(is_repeated & (first == value))
+                    starts[indexes[1]], is_ambiguous[indexes] = second[indexes[1]], False
+        ends = starts + duration if duration else None
+        if "end" in self._roles and not duration:
+            end_values = self._parse_ends(values)
+            early, late = _convert_to_seconds(end_values, self.get_time_zone(self._roles["end"], end_values))
+            ends = np.where(early > starts, early, late)
+            # The first of two rows 02:00 to 03:00 ends when the clocks go back, not an hour later.
+            ends -= (second - first) * (is_repeated & (starts == first) & (early == late))
+            ends = _round_inclusive_ends(ends)
+            for index in np.flatnonzero((ends <= starts) & (first <= second)).tolist():
+                problem = f"not after start={self._texts['start'][index]!r}"
+                raise self._table.create_error(index, self._roles["end"], problem)
+        return Intervals(starts, ends, first > second, is_ambiguous)
+
+    def require_exact_starts(self, intervals: Intervals, is_used: BoolArray) -> None:
+        for is_invalid, problem in (
+            (intervals.is_skipped, "daylight saving skips this time in {}"),
+            (
+                intervals.is_ambiguous,
+                "this time occurs twice in {}; list both, oldest first, or add UTC offsets",
+            ),
+        ):
+            for index in np.flatnonzero(is_invalid & is_used).tolist():
+                raise self._table.create_error(index, self.column, problem.format(self._time_zone))

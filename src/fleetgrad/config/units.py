@@ -1,0 +1,70 @@
+"""Units of prices and meter readings, as a setting, a header or a cell states them."""
+
+import re
+import unicodedata
+from collections.abc import Mapping
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.tables import Table
+
+Units = Mapping[str, tuple[str, float]]
+"""The (dimension, factor) of each unit word. A value is multiplied by one factor per dimension."""
+
+KWH_PER_UNIT = {"wh": 1e-3, "kwh": 1.0, "mwh": 1e3}
+_CURRENCIES = "$ £ € ¥ ₹ ₩ usd eur gbp cad aud nzd chf jpy dkk nok sek pln czk inr dollar dollars euro euros"
+_HUNDREDTHS = "¢ c ct cts cent cents p pence øre öre ore rp"
+PRICE_UNITS: Units = (
+    dict.fromkeys(_CURRENCIES.split(), ("currency", 1.0))
+    | dict.fromkeys(_HUNDREDTHS.split(), ("currency", 0.01))
+    | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
+)
+
+
+def create_suffix_pattern(units: Units) -> str:
+    """Return a regular expression for the unit at the end of a normalized column name."""
+    return f"(_(in|per|{'|'.join(filter(str.isalpha, units))}))*"
+
+
+def _split_words(text: str) -> list[str]:
+    words = re.findall(r"[^\W_]+|[^\w\s/()\[\].,:*#-]", unicodedata.normalize("NFKC", text).casefold())
+    return [word for word in words if word not in ("in", "per")]
+
+
+def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -> float:
+    factors: dict[str, float] = {}
+    for word in words:
+        if word not in units:
+            raise ValueError(f"unknown unit {word!r}; expected words among {' '.join(units)}")
+        dimension, factor = units[word]
+        if factors.setdefault(dimension, factor) != factor:
+            raise ValueError(f"the stated units disagree: {' '.join(words)}")
+    if is_energy_required and "energy" not in factors:
+        raise ValueError("no energy unit, such as kWh or MWh, is stated")
+    return float(np.prod(list(factors.values())))
+
+
+def read_unit_factors(
+    table: Table,
+    column: str,
+    unit_columns: list[str],
+    units: Units,
+    setting: tuple[str, str],
+    is_energy_required: bool,
+) -> FloatArray:
+    """Return each row's factor. The (key, value) `setting`, the header and `unit_columns` must agree."""
+    header = table.headers[column]
+    common_words = _split_words(setting[1]) + [word for word in _split_words(header) if word in units]
+    rows = [" ".join(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
+    factors: dict[str, float] = {}
+    for index, text in enumerate(rows):
+        if text not in factors:
+            try:
+                has_empty_cell = not all(table.columns[name][index] for name in unit_columns)
+                words = common_words + _split_words(text)
+                factors[text] = _combine_factors(words, units, is_energy_required or has_empty_cell)
+            except ValueError as error:
+                problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"
+                raise table.create_error(index, [*unit_columns, column][0], problem) from error
+    return np.array([factors[text] for text in rows])

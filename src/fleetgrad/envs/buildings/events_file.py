@@ -1,0 +1,75 @@
+"""Reading demand-response events."""
+
+import re
+from pathlib import Path
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Schema
+from fleetgrad.config.environment import CalendarConfig
+from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
+from fleetgrad.config.tables import Table, normalize_name
+from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Events
+from fleetgrad.errors import InputError
+
+_SCHEMA = Schema(
+    TIME_PATTERNS
+    | {
+        "announced": f"(announced|announcement|notified|notification){TIME_SUFFIX}",
+        "status": "(event_)?status",
+    },
+    (("start",), ("end",)),
+    "environment.calendar.events_format",
+)
+_CANCELLED_PATTERN = re.compile("cancell?ed|withdrawn", re.IGNORECASE)
+_ACTIVE_PATTERN = re.compile("|active|called|completed?|confirmed|dispatched|scheduled", re.IGNORECASE)
+
+
+def _drop_cancelled_events(table: Table, column: str) -> Table:
+    statuses = table.columns[column]
+    table = table.select_rows(i for i, text in enumerate(statuses) if not _CANCELLED_PATTERN.fullmatch(text))
+    for index, text in enumerate(table.columns[column]):
+        if not _ACTIVE_PATTERN.fullmatch(text):
+            problem = (
+                f"expected active, completed, scheduled or cancelled, or `select` in {_SCHEMA.format_key}"
+            )
+            raise table.create_error(index, column, problem)
+    return table
+
+
+def read_events(config: CalendarConfig, hour_starts: FloatArray) -> Events:
+    """Mark each hour that an event overlaps. An event without an announcement is known at midnight."""
+    file_format = config.events_format
+    table, roles = _SCHEMA.read_rows(Path(config.events_file), file_format)
+    row_count = len(table.line_numbers)
+    if "status" in roles and roles["status"] not in map(normalize_name, file_format.select):
+        table = _drop_cancelled_events(table, roles["status"])
+    times = TimeColumns(table, roles, config.time_zone, file_format)
+    intervals = times.parse_intervals()
+    starts, ends = intervals.starts, intervals.ends
+    assert ends is not None
+    is_used = (starts < hour_starts.max() + HOUR_SECONDS) & (ends > hour_starts.min())
+    times.require_exact_starts(intervals, is_used)
+    if 0 < row_count == len(starts) and not is_used.any():
+        raise InputError(f"{table.path}: none of its {row_count} events lies between first_day and last_day")
+    announcements = np.full(len(starts), -np.inf)
+    if "announced" in roles:
+        rows = [index for index, text in enumerate(table.columns[roles["announced"]]) if text]
+        announced_times = TimeColumns(table.select_rows(rows), roles, config.time_zone, file_format)
+        announcements[rows] = announced_times.parse_instants("announced")
+
+    is_active = np.zeros(hour_starts.shape, np.bool_)
+    announcement_hour = np.zeros(hour_starts.shape[1])
+    for index in np.flatnonzero(is_used).tolist():
+        if announcements[index] > starts[index]:
+            problem = f"after start={table.columns[roles['start']][index]!r}"
+            raise table.create_error(index, roles["announced"], problem)
+        is_covered = (starts[index] < hour_starts + HOUR_SECONDS) & (hour_starts < ends[index])
+        is_active |= is_covered
+        hours = np.where(is_covered.any(axis=0), (announcements[index] - hour_starts[0]) / HOUR_SECONDS, 0)
+        announcement_hour = np.maximum(announcement_hour, hours)
+    # A day has one announcement: the last of its events', but no later than its first event hour.
+    return Events(
+        is_active, np.minimum(announcement_hour, np.where(is_active, HOURS, HOUR_COUNT).min(axis=0))
+    )

@@ -1,0 +1,177 @@
+"""Reading a tariff: dated prices, or a schedule that repeats every day or week."""
+
+import re
+from datetime import datetime
+from pathlib import Path
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.config.columns import TIME_PATTERNS, Roles, Schema
+from fleetgrad.config.environment import CalendarConfig
+from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS, TimeColumns, load_time_zone
+from fleetgrad.config.tables import Table
+from fleetgrad.config.units import PRICE_UNITS, create_suffix_pattern, read_unit_factors
+from fleetgrad.errors import InputError
+
+_SCHEMA = Schema(
+    TIME_PATTERNS
+    | {
+        "price": "(price|rate)" + create_suffix_pattern(PRICE_UNITS),
+        "unit": "(price_)?units?|uom",
+        "currency": "currency",
+        "weekday": "(week_?)?days?|days?_of_week|day_type",
+    },
+    (("start", "end"), ("price",)),
+    "environment.calendar.tariff_format",
+)
+_WEEKDAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
+_WEEKDAY_GROUPS = {"weekday": "mon-fri", "weekend": "sat-sun", "all": "mon-sun", "daily": "mon-sun"}
+_MAX_SERIES_GAP_SECONDS = 6 * HOUR_SECONDS
+"""A series of hourly or finer prices may omit repeated prices for this long."""
+
+
+def _parse_weekdays(table: Table, roles: Roles) -> BoolArray:
+    """Return whether each row applies on each day of the week from Monday, with shape (7, rows)."""
+    applies = np.full((7, len(table.line_numbers)), "weekday" not in roles)
+    for index, text in enumerate(table.columns.get(roles.get("weekday", ""), ())):
+        for part in re.split(r"\s*[,;/&]\s*", text.casefold()):
+            words = re.split(r"\s*[-\u2013]\s*| to ", _WEEKDAY_GROUPS.get(part.removesuffix("s"), part))
+            days = [day for word in words for day, name in enumerate(_WEEKDAYS) if word in (name, name[:3])]
+            if len(days) != len(words) or len(days) > 2:
+                problem = "expected days of the week, such as Sat, Mon-Fri, weekdays, weekends or all"
+                raise table.create_error(index, roles["weekday"], problem)
+            applies[(days[0] + np.arange((days[-1] - days[0]) % 7 + 1)) % 7, index] = True
+    return applies
+
+
+class _Tariff:
+    def __init__(self, config: CalendarConfig) -> None:
+        self._config = config
+        self._table, self._roles = _SCHEMA.read_rows(Path(config.tariff_file), config.tariff_format)
+        if not self._table.line_numbers:
+            raise InputError(f"{config.tariff_file}: no rows below the header")
+        self.times = TimeColumns(self._table, self._roles, config.time_zone, config.tariff_format)
+
+    def _parse_prices(self, table: Table) -> FloatArray:
+        column = self._roles["price"]
+        factors = read_unit_factors(
+            table,
+            column,
+            [self._roles[role] for role in ("unit", "currency") if role in self._roles],
+            PRICE_UNITS,
+            ("price_unit", self._config.price_unit),
+            is_energy_required=not re.fullmatch(_SCHEMA.patterns["price"], column),
+        )
+        prices: FloatArray = np.array(table.parse_numbers(column)) * factors
+        return prices
+
+    def _average_prices(
+        self, table: Table, starts: FloatArray, ends: FloatArray, hour_starts: FloatArray
+    ) -> FloatArray:
+        """Return each hour's mean of the rows, which are sorted by start and must cover the hours once."""
+        prices, column = self._parse_prices(table), self.times.column
+        if starts[0] > hour_starts.min():
+            problem = "the tariff begins after midnight of first_day" if self.times.is_dated else ""
+            raise table.create_error(
+                0, column, problem or "no row has a price for the time before this start"
+            )
+        covered_until = np.maximum.accumulate(ends)
+        for index in np.flatnonzero((starts[1:] < covered_until[:-1]) & (np.diff(prices) != 0)).tolist():
+            problem = f"line {table.line_numbers[index]} has another price for it"
+            raise table.create_error(index + 1, column, problem)
+        edges = np.append(starts, hour_starts.max() + HOUR_SECONDS)
+        for index in np.flatnonzero(edges[1:] > covered_until).tolist():
+            problem = "no row has a price for the time after this row's end"
+            raise table.create_error(index, self._roles.get("end", column), problem)
+        edges[0] = hour_starts.min()
+        integral = np.append(0, np.cumsum(prices * np.diff(edges := np.maximum(edges, edges[0]))))
+        before, after = np.interp([hour_starts, hour_starts + HOUR_SECONDS], edges, integral)
+        # Rounding removes the cancellation error, so that equal prices compare equal.
+        hourly_prices: FloatArray = np.round((after - before) / HOUR_SECONDS, 9)
+        return hourly_prices
+
+    def compute_weekly_prices(self, hour_starts: FloatArray) -> FloatArray:
+        """Match by the wall clock, in seconds from Monday, so that daylight saving needs no special case."""
+        zone = load_time_zone(self._config.time_zone)
+        noons = [
+            datetime.fromtimestamp(seconds, zone).replace(tzinfo=None) for seconds in hour_starts[12].tolist()
+        ]
+        file_zone = self.times.get_time_zone(self.times.column, noons)
+        clocks = [datetime.fromtimestamp(seconds, file_zone) for seconds in hour_starts.ravel().tolist()]
+        hours = np.array(
+            [t.weekday() * DAY_SECONDS + t.hour * HOUR_SECONDS + t.minute * 60.0 for t in clocks]
+        )
+        applies = _parse_weekdays(self._table, self._roles)
+        for day in np.flatnonzero(~applies.any(axis=1)).tolist():
+            raise InputError(f"{self._table.path}: no row has {self._roles['weekday']}={_WEEKDAYS[day]}")
+        days = np.arange(-1, 9)
+        day_indexes, rows = np.nonzero(applies[days % 7])
+        offsets = days[day_indexes] * DAY_SECONDS
+        daily_starts, daily_ends = self.times.parse_daily_intervals()
+        starts = daily_starts[rows] + offsets
+        ends = _find_next_starts(starts) if daily_ends is None else daily_ends[rows] + offsets
+        order = _sort_used_rows(starts, _overlaps_hours(starts, ends, hours))
+        table = self._table.select_rows(rows[order])
+        return self._average_prices(table, starts[order], ends[order], hours.reshape(hour_starts.shape))
+
+    def _refuse_missing_rows(self, table: Table, starts: FloatArray, ends: FloatArray, limit: float) -> None:
+        """Without an end column, tell a series with missing rows from a list of price changes."""
+        durations = np.minimum(ends, limit) - starts
+        day_indexes = np.unique((starts - limit) // DAY_SECONDS, return_index=True)[1]
+        usual = np.quantile(np.maximum.reduceat(durations, day_indexes), 0.5, method="lower")
+        if usual > _MAX_SERIES_GAP_SECONDS or len(starts) < 4 * len(day_indexes):
+            return
+        is_missing = durations > max(_MAX_SERIES_GAP_SECONDS, 2 * usual)
+        is_missing[-1] |= ends[-1] > limit and durations[-1] > durations[:-1].max()
+        for index in np.flatnonzero(is_missing).tolist():
+            problem = (
+                f"rows are missing: this price would hold for {durations[index] / HOUR_SECONDS:g} hours, and "
+                f"on a usual day none exceeds {usual / HOUR_SECONDS:g}; add the rows, or an `end` column"
+            )
+            raise table.create_error(index, self.times.column, problem)
+
+    def compute_dated_prices(self, hour_starts: FloatArray) -> FloatArray:
+        """Only the rows that affect an hour of the calendar need a valid price and an exact start."""
+        intervals, column = self.times.parse_intervals(), self.times.column
+        # Exports list the hour that daylight saving skips, without a price.
+        has_digits = [any(map(str.isdigit, text)) for text in self._table.columns[self._roles["price"]]]
+        starts = np.where(intervals.is_skipped & ~np.array(has_digits), np.inf, intervals.starts)
+        ends = _find_next_starts(starts) if intervals.ends is None else intervals.ends
+        is_used = _overlaps_hours(starts, ends, hour_starts)
+        if not is_used.any():
+            raise self._table.create_error(0, column, "no row lies between first_day and last_day")
+        self.times.require_exact_starts(intervals, is_used)
+        order = _sort_used_rows(starts, is_used)
+        table, starts, ends = self._table.select_rows(order), starts[order], ends[order]
+        if intervals.ends is None:
+            if np.isinf(ends[-1]) and starts[-1] < hour_starts[0, -1]:
+                raise table.create_error(-1, column, "the tariff ends before last_day")
+            self._refuse_missing_rows(table, starts, ends, hour_starts.max() + HOUR_SECONDS)
+        is_restricted = ~_parse_weekdays(table, self._roles).all(axis=0)
+        is_long = np.minimum(ends, hour_starts.max()) - starts > DAY_SECONDS + HOUR_SECONDS
+        for index in np.flatnonzero(is_restricted & is_long).tolist():
+            raise table.create_error(index, self._roles["weekday"], "weekdays need starts without a date")
+        return self._average_prices(table, starts, ends, hour_starts)
+
+
+def _find_next_starts(starts: FloatArray) -> FloatArray:
+    ordered = np.sort(starts)
+    return np.append(ordered, np.inf)[np.searchsorted(ordered, starts, side="right")]
+
+
+def _overlaps_hours(starts: FloatArray, ends: FloatArray, hour_starts: FloatArray) -> BoolArray:
+    overlaps: BoolArray = (starts < hour_starts.max() + HOUR_SECONDS) & (ends > hour_starts.min())
+    return overlaps
+
+
+def _sort_used_rows(starts: FloatArray, is_used: BoolArray) -> list[int]:
+    return [index for index in np.argsort(starts, kind="stable").tolist() if is_used[index]]
+
+
+def read_prices(config: CalendarConfig, hour_starts: FloatArray) -> FloatArray:
+    """Return each hour's time-weighted mean price per kWh. A price without an end holds until the next."""
+    tariff = _Tariff(config)
+    return (tariff.compute_dated_prices if tariff.times.is_dated else tariff.compute_weekly_prices)(
+        hour_starts
+    )

@@ -1,0 +1,107 @@
+"""Reading EnergyPlus weather (EPW): eight header lines, then comma-separated records in standard time."""
+
+import io
+from datetime import datetime, timedelta, timezone
+from itertools import islice
+from pathlib import Path
+from statistics import fmean
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.intervals import HOUR_SECONDS
+from fleetgrad.config.tables import read_text, split_rows
+from fleetgrad.envs.buildings.days import Weather
+from fleetgrad.errors import InputError
+
+_HEADER_LINE_COUNT = 8
+# (field index, lowest, highest). The format marks missing values with 99.9 °C and 9999 Wh/m².
+_FIELDS = {"temp_air": (6, -70, 70), "ghi": (13, 0, 2000)}
+_MIN_FIELD_COUNT = 15  # one more than are read, so that a truncated value is noticed
+_MIN_DAY_TEMPERATURE, _MIN_MEAN_TEMPERATURE = 10, 18  # °C
+
+_Record = tuple[int, list[str]]
+"""(line number, fields)."""
+
+
+class _WeatherFile:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        lines = io.StringIO(read_text(path, "latin-1"))
+        header = [line.rstrip(", \n").split(",") for line in islice(lines, _HEADER_LINE_COUNT)]
+        try:
+            if "LOCATION" not in header[0][0].upper() or "DATA PERIODS" not in header[7][0].upper():
+                raise ValueError("other header lines")
+            self._standard_time = timezone(timedelta(hours=float(header[0][-2])))
+            self._records_per_hour = int(header[7][2])
+        except (IndexError, ValueError, OverflowError) as error:
+            raise InputError(
+                f"{path}: cannot read it as EPW weather: {'' if header else 'the file is empty; '}expected "
+                "LOCATION with a time zone on line 1, and DATA PERIODS with the records per hour on line 8"
+            ) from error
+        self._records: dict[tuple[int, int, int], dict[int, list[_Record]]] = {}
+        for line_number, fields in split_rows(path, lines, ",", _HEADER_LINE_COUNT + 1):
+            if "".join(fields).strip():
+                try:
+                    if len(fields) < _MIN_FIELD_COUNT:
+                        raise ValueError(f"{len(fields)} fields; expected at least {_MIN_FIELD_COUNT}")
+                    year, month, day, hour = map(int, fields[:4])
+                except ValueError as error:
+                    raise InputError(f"{path}, line {line_number}: not an EPW record ({error})") from error
+                years = self._records.setdefault((month, day, hour), {})
+                years.setdefault(year, []).append((line_number, fields))
+
+    def _find_records(self, moment: datetime, is_required: bool) -> list[_Record]:
+        """The year matters only if the file has the hour in several, since a typical year mixes years."""
+        key = (moment.month, moment.day, moment.hour + 1)
+        if key not in self._records and key[:2] == (2, 29):
+            key = (2, 28, key[2])
+        years = self._records.get(key, {})
+        records = next(iter(years.values())) if len(years) == 1 else years.get(moment.year, [])
+        description = f"month={key[0]}, day={key[1]}, hour={key[2]}"
+        if is_required and not records:
+            other_years = f" in {moment.year}, but in each of {sorted(years)}" if years else ""
+            raise InputError(f"{self._path}: no row for {description}{other_years}")
+        if is_required and len(records) != self._records_per_hour:
+            raise InputError(
+                f"{self._path}, line {records[-1][0]}: {len(records)} records for {description}, "
+                f"but DATA PERIODS declares {self._records_per_hour}"
+            )
+        return records
+
+    def _parse_field(self, record: _Record, name: str) -> float:
+        (line_number, fields), (index, low, high) = record, _FIELDS[name]
+        try:
+            if not low <= (value := float(fields[index])) <= high:
+                raise ValueError(value)
+        except ValueError as error:
+            problem = f"{name}={fields[index]}: expected {low} to {high}"
+            raise InputError(f"{self._path}, line {line_number}, {problem}") from error
+        return value
+
+    def compute_means(self, hour_start: float) -> tuple[float, float]:
+        """Return the hour's (°C, W/m²). A record's temperature is the value at its end, not its mean."""
+        moment = datetime.fromtimestamp(hour_start + HOUR_SECONDS / 2, self._standard_time)
+        records = self._find_records(moment, is_required=True)
+        previous_records = self._find_records(moment - timedelta(hours=1), is_required=False) or records
+        return (
+            fmean(self._parse_field(record, "temp_air") for record in (previous_records[-1], records[-1])),
+            fmean(self._parse_field(record, "ghi") for record in records),
+        )
+
+
+def _require_cooling_season(path: Path, temperature: FloatArray) -> None:
+    """Without heating, a cold day's lost heat would be reported as negative energy and cost."""
+    day_means = temperature.mean(axis=0)
+    if day_means.min() < _MIN_DAY_TEMPERATURE or day_means.mean() < _MIN_MEAN_TEMPERATURE:
+        raise InputError(
+            f"{path}: the buildings have cooling but no heating, and the mean temperature is "
+            f"{day_means.mean():.1f} °C, with {day_means.min():.1f} °C on the coldest day; choose first_day "
+            f"and last_day so that these are at least {_MIN_MEAN_TEMPERATURE} and {_MIN_DAY_TEMPERATURE} °C"
+        )
+
+
+def read_weather(path: Path, hour_starts: FloatArray) -> Weather:
+    temperature, irradiance = np.vectorize(_WeatherFile(path).compute_means)(hour_starts)
+    _require_cooling_season(path, temperature)
+    return Weather(temperature, irradiance / 1000)
