@@ -90,6 +90,17 @@ def test_log_is_kept_when_etcd_fails_for_another_reason(tmp_path, script, expect
         assert cluster.get_member_id(B) == member_id
 
 
+def test_etcd_that_fails_on_every_replica_is_named(tmp_path):
+    prefix = write_etcd_script(tmp_path, 'exec "$etcd" "$@"')
+    with StorageCluster(tmp_path / "cluster", command_prefixes=dict.fromkeys((A, B, C), prefix)) as cluster:
+        cluster.stop_replicas(A, B, C)
+        write_etcd_script(tmp_path, 'exec "$etcd" "$@" --peer-key-file=/dev/null')
+        cluster.start_replicas(A, B, C)
+        for name in cluster.names:
+            report = cluster.wait_for_report(name, lambda r: f"{tmp_path}/etcd exits repeatedly" in r.detail)
+            assert report.position is not None
+
+
 def test_invalid_entry_is_reported_and_every_earlier_entry_can_be_restored(cluster, tmp_path):
     with pause_archivers(cluster, A, B, C):
         cluster.commit_entries(5)

@@ -242,6 +242,8 @@ class EtcdMember:
             return find_missing_resource(self._config) or reason
         if fault := await self._find_external_fault(peers):
             return fault
+        if self._watchdog.fails_repeatedly and action is Action.RESUME:
+            reason = f"{self._binary} exits repeatedly, as it does after a downgrade; see the replica's log"
         if not self._process.may_start:
             return reason
         marker = replace(self.report.marker, defect="")
