@@ -1,13 +1,15 @@
-"""A cluster directory, its archives and a backup that commit 6982be0 wrote must open whole.
+"""A cluster directory, its archives and a backup that an earlier release wrote must open whole.
 
-The fixture is a stopped cluster on three loopback addresses, with etcd's files. It has two devices, whose
+Each fixture is a stopped cluster on three loopback addresses, with etcd's files. It has two devices, whose
 private keys are 32 bytes of 1 and of 2, a revocation, a rollback, a changed setting and a pause.
 `expected.json` holds that release's answers. Never regenerate it; add another for a later release.
+The job of 47e2900 names initial weights, weather, a tariff and events by paths relative to the fixture.
 """
 
 import contextlib
 import fcntl
 import json
+import shutil
 import sqlite3
 import tarfile
 import tempfile
@@ -23,14 +25,21 @@ from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.storage import archive_schema
 from fleetgrad.storage.archive import Archive
-from tests.server.harness import WireDevice, run_command
+from tests.coordinator.job_harness import write_scenario
+from tests.server.harness import WireDevice, run_command, wait_until
 
-FIXTURE_PATH = Path(__file__).with_name("fixtures") / "written-by-6982be0.tar.xz"
+FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
+
+
+@pytest.fixture(params=["6982be0", "47e2900"])
+def commit(request):
+    return request.param
 
 
 @pytest.fixture
-def expected(tmp_path):
-    with tarfile.open(FIXTURE_PATH) as fixture:
+def expected(tmp_path, commit, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with tarfile.open(FIXTURE_DIRECTORY / f"written-by-{commit}.tar.xz") as fixture:
         fixture.extractall(tmp_path, filter="data")
     return json.loads((tmp_path / "expected.json").read_text())
 
@@ -55,14 +64,15 @@ def assert_archive_is_whole(path, expected, read_only):
 
 
 @pytest.mark.parametrize("name", ["backup", "cluster/replica-1/data/archive"])
-def test_archive_is_read_unchanged_and_migrated_by_a_writer(tmp_path, expected, name):
+def test_archive_is_read_unchanged_and_migrated_by_a_writer(tmp_path, expected, commit, name):
     path = tmp_path / name / "archive.sqlite"
     assert_archive_is_whole(path, expected, read_only=True)
-    assert archive_schema.needs_migration(path)
+    assert archive_schema.needs_migration(path) == (commit == "6982be0")
     assert_archive_is_whole(path, expected, read_only=False)
     assert not archive_schema.needs_migration(path)
 
 
+@pytest.mark.parametrize("commit", ["6982be0"])
 def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
     path = tmp_path / "backup" / "archive.sqlite"
     with monkeypatch.context() as patch:
@@ -88,6 +98,8 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         assert msgspec.to_builtins(admin.list_outcomes("device-0", 100)) == expected["outcomes"]
         assert msgspec.to_builtins(list(admin.iterate_devices({}))) == expected["devices"]
         assert msgspec.to_builtins(admin.list_admin_entries(100)) == expected["audit"]
+        wait_until(lambda: admin.get_status().job_index)
+        shutil.rmtree(tmp_path / "inputs", ignore_errors=True)
         version = admin.resume_training().version
         device = WireDevice(admin, "device-0", bytes([1]) * 32)
         assert device.wait_for_outcome(device.create_submission(version)).code == OutcomeCode.CONFLICT
@@ -98,3 +110,22 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         assert run_command(directory, "versions", "verify")["is_valid"]
     assert list(directory.glob("*/data/damaged-archive-*")) == []
     assert_archive_is_whole(tmp_path / "backup" / "archive.sqlite", expected, read_only=True)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+@pytest.mark.usefixtures("fixture_addresses")
+@pytest.mark.parametrize("commit", ["47e2900"])
+def test_update_supplies_the_inputs_that_have_moved_since_an_earlier_release(tmp_path, expected):
+    directory, inputs = tmp_path / "cluster", (tmp_path / "inputs").rename(tmp_path / "moved")
+    with LocalCluster(directory):
+        admin = AdminClient(directory)
+        wait_until(lambda: all("inputs/" in replica.detail for replica in admin.get_status().replicas))
+        scenario_path = tmp_path / "scenario.toml"
+        write_scenario(scenario_path, admin.get_job().config)
+        scenario_path.write_text(scenario_path.read_text().replace("inputs/", "moved/"))
+        run_command(directory, "training", "update", scenario_path)
+        shutil.rmtree(inputs)
+        wait_until(lambda: all(replica.state == "serving" for replica in admin.get_status().replicas))
+        export = run_command(directory, "policy", "export", tmp_path / "policy.safetensors")
+        assert export["checksum"] == expected["export_checksum"]

@@ -3,9 +3,11 @@
 import importlib
 import os
 import sys
+from typing import Annotated
 
 import typer
 
+from fleetgrad import __version__
 from fleetgrad.errors import FleetgradError
 
 COMMAND_SUMMARIES = {
@@ -18,11 +20,25 @@ COMMAND_SUMMARIES = {
     "agents": "Enrol, inspect and revoke devices.",
     "versions": "List, inspect and verify committed versions.",
     "policy": "Evaluate and export a policy.",
-    "training": "Pause, resume and roll back training.",
+    "training": "Pause, resume, roll back and update training.",
     "dashboard": "Serve the monitoring dashboard to a local browser.",
     "backup": "Create and restore backups.",
     "bench": "Run a benchmark.",
 }
+
+
+def _print_release(is_requested: bool) -> None:
+    if is_requested:
+        print(f"fleetgrad {__version__}")
+        raise typer.Exit
+
+
+def _parse_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_release, help="Show the release.")
+    ] = False,
+) -> None:
+    """Each option's callback does its work."""
 
 
 def _create_help_application() -> typer.Typer:
@@ -30,6 +46,7 @@ def _create_help_application() -> typer.Typer:
         help="A replicated coordinator for Byzantine-resilient federated policy gradient.",
         no_args_is_help=True,
         add_completion=False,
+        callback=_parse_global_options,
     )
     for name, summary in COMMAND_SUMMARIES.items():
         application.command(name, help=summary)(lambda: None)

@@ -1,5 +1,6 @@
 """`fleetgrad policy`."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -9,8 +10,10 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, MAX_NUMBER, DirectoryOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.coordinator.job_inputs import load_basis, load_job
+from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.factory import create_task
-from fleetgrad.envs.task import Task
+from fleetgrad.envs.task import DescribedTask, Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.spec import PolicySpec
@@ -31,7 +34,9 @@ ScenarioOption = Annotated[
 
 
 class _LoadedPolicy(NamedTuple):
-    task: Task
+    description: DescribedTask
+    load_task: Callable[[], Task]
+    """An export does not call it, and so needs no environment code."""
     spec: PolicySpec
     parameters: FloatArray
     origin: dict[str, object]
@@ -42,20 +47,18 @@ def _read_policy(weights_path: Path, scenario_path: Path) -> _LoadedPolicy:
     task = create_task(scenario.environment)
     spec = create_basis(scenario.policy, task).spec
     parameters = read_exported_parameters(task, spec, weights_path)
-    return _LoadedPolicy(task, spec, parameters, {"weights": weights_path.name})
+    return _LoadedPolicy(describe_task(task), lambda: task, spec, parameters, {"weights": weights_path.name})
 
 
 def _fetch_policy(cluster_directory: Path, version: int | None) -> _LoadedPolicy:
     from fleetgrad.server.admin_client import AdminClient
 
     client = AdminClient(cluster_directory)
-    job, spec = client.get_job()
+    job, spec = client.read_job(), client.get_job().spec
     version, coefficients = client.get_coefficients(version)
-    task = create_task(job.environment)
-    basis = create_basis(job.policy, task)
-    if basis.spec != spec:
-        raise InputError(f"this machine's environment and initial weights give {basis.spec}, expected {spec}")
-    return _LoadedPolicy(task, spec, basis.reconstruct(coefficients), {"version": version})
+    inputs = job.inputs or load_job(job, spec).inputs
+    parameters = load_basis(inputs, spec).reconstruct(coefficients)
+    return _LoadedPolicy(inputs, lambda: load_job(job, spec).task, spec, parameters, {"version": version})
 
 
 def _load_policy(
@@ -83,7 +86,7 @@ def print_evaluation(
 ) -> None:
     """Compare a policy with the baselines on held-out episodes."""
     policy = _load_policy(cluster_directory, version, weights_path, scenario_path)
-    report = evaluate_policy(policy.task, policy.spec, policy.parameters, episode_count, include_bound)
+    report = evaluate_policy(policy.load_task(), policy.spec, policy.parameters, episode_count, include_bound)
     print_result(policy.origin | (vars(report) if as_json else format_report(report)), as_json)
     if plot_path is not None:
         from fleetgrad.reports.plots import plot_report
@@ -102,5 +105,5 @@ def write_export(
 ) -> None:
     """Write a policy with its observation schema, normalization and checksum."""
     policy = _load_policy(cluster_directory, version, weights_path, scenario_path)
-    checksum = export_policy(policy.task, policy.spec, policy.parameters, output_path, policy.origin)
+    checksum = export_policy(policy.description, policy.spec, policy.parameters, output_path, policy.origin)
     print_result({**policy.origin, "path": str(output_path), "checksum": checksum}, as_json)

@@ -1,8 +1,10 @@
-"""`fleetgrad training`: pause, resume, roll back, configure and audit training."""
+"""`fleetgrad training`: pause, resume, roll back, configure, update and audit training."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import asdict
 
 from fleetgrad.cli.admin_options import (
     DEFAULT_DIRECTORY,
@@ -13,9 +15,11 @@ from fleetgrad.cli.admin_options import (
     parse_assignments,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.coordinator.job import Job, check_job_changes, list_job_changes
 from fleetgrad.server.admin_client import AdminClient
 
-application = create_application("Pause, resume, roll back, configure and audit training.")
+application = create_application("Pause, resume, roll back, configure, update and audit training.")
 
 
 @application.command("pause")
@@ -63,6 +67,50 @@ def configure_training(
     if settings:
         client.configure_training(parse_assignments(settings))
     print_result(client.get_job().config.coordinator, as_json)
+
+
+@application.command("update")
+def update_job(
+    scenario_path: Annotated[Path, typer.Argument(metavar="SCENARIO", help="The scenario of the new job.")],
+    overrides: Annotated[
+        list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="Override a scenario key.")
+    ] = None,
+    reason: ReasonOption = "",
+    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list the changes.")] = False,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Commit a scenario's tariff, events, weather, reward, exploration and learning settings."""
+    from fleetgrad.coordinator.job_inputs import capture_job_update  # imports SciPy
+
+    config, client = load_scenario(scenario_path, overrides or ()).job, AdminClient(directory)
+    status = client.get_status()
+    current, (current_config, spec) = client.read_job(status.job_index), client.get_job()
+    job = Job(config, capture_job_update(config, current, spec).inputs)
+    changes = list_job_changes(current, job)
+    check_job_changes(changes)
+    version, entry_index = status.version, None
+    if (changes or current.inputs is None) and not is_dry_run:
+        result = client.update_job(job, status.job_index, reason)
+        version, entry_index = result.version, result.head_index
+    ignored_settings = asdict(config.coordinator).items() - asdict(current_config.coordinator).items()
+    report = {
+        "changes": changes,
+        "version": version,
+        "entry_index": entry_index,
+        "ignored_coordinator_settings": dict(sorted(ignored_settings)),
+    }
+    print_result(report, as_json)
+
+
+@application.command("job")
+def print_job(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
+    """Show the committed job, with the digest of each input."""
+    client = AdminClient(directory)
+    status = client.get_status()
+    inputs = client.read_job(status.job_index).inputs
+    digests = {"job_digest": status.job_digest, "input_digests": inputs.digests if inputs else {}}
+    print_result(digests | asdict(client.get_job().config), as_json)
 
 
 @application.command("audit")

@@ -150,11 +150,6 @@ class ClusterLayout(msgspec.Struct, frozen=True):
     def endpoints_path(self) -> Path:
         return self.directory / "endpoints.json"
 
-    @property
-    def job_path(self) -> Path:
-        """A copy of the job at creation. The log holds the authoritative one."""
-        return self.directory / "job.json"
-
     def get_replica_config_path(self, name: str) -> Path:
         return self.directory / name / "replica.toml"
 

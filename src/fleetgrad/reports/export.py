@@ -9,7 +9,8 @@ from safetensors import safe_open
 from safetensors.numpy import save
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.task import DescribedTask, ObservationField, Task
+from fleetgrad.envs.description import describe_task
+from fleetgrad.envs.task import DescribedTask, Task
 from fleetgrad.errors import InputError
 from fleetgrad.policy.basis import compute_parameter_digest
 from fleetgrad.policy.heads import MEAN_LIMIT
@@ -23,18 +24,14 @@ _OUTPUT_RULES = {
 }
 
 
-def _get_observation_schema(task: Task) -> dict[str, ObservationField]:
-    if isinstance(task, DescribedTask):
-        return task.observation_schema
-    return dict.fromkeys(task.observation_names, ObservationField("", 0.0, 1.0))
-
-
-def _encode_observation_schema(task: Task) -> list[dict[str, str | float]]:
-    return [{"name": name, **field._asdict()} for name, field in _get_observation_schema(task).items()]
+def _encode_observation_schema(task: Task | DescribedTask) -> list[dict[str, str | float]]:
+    return [
+        {"name": name, **field._asdict()} for name, field in describe_task(task).observation_schema.items()
+    ]
 
 
 def export_policy(
-    task: Task,
+    task: Task | DescribedTask,
     spec: PolicySpec,
     parameters: FloatArray,
     path: Path,
@@ -44,7 +41,7 @@ def export_policy(
 
     `origin` is recorded as JSON, for example the version number and its hash.
     """
-    checksum = compute_parameter_digest(parameters)
+    checksum, description = compute_parameter_digest(parameters), describe_task(task)
     metadata = {
         "fleetgrad_format_version": FORMAT_VERSION,
         "checksum": checksum,
@@ -52,7 +49,7 @@ def export_policy(
         "observations": json.dumps(_encode_observation_schema(task)),
         "activation": "tanh",
         "action_rule": _OUTPUT_RULES[spec.action_kind],
-        "action_description": task.action_description if isinstance(task, DescribedTask) else "",
+        "action_description": description.action_description,
         "origin": json.dumps(dict(origin or {})),
     }
     suffix = path.suffix.lower()
@@ -63,7 +60,7 @@ def export_policy(
             from fleetgrad.reports.onnx_graph import encode_onnx_model
         except ImportError as error:
             raise InputError(f"{path}: ONNX export needs: pip install 'fleetgrad[onnx]'") from error
-        content = encode_onnx_model(spec, parameters, list(_get_observation_schema(task).values()), metadata)
+        content = encode_onnx_model(spec, parameters, list(description.observation_schema.values()), metadata)
     else:
         raise InputError(f"{path}: suffix={path.suffix!r}; expected .safetensors or .onnx")
     # A rename, so that a failed write leaves an earlier export intact.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -13,7 +14,8 @@ from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, decode_entry
+from fleetgrad.coordinator import job as jobs
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Entry, decode_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
@@ -22,6 +24,7 @@ from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.devices import check_concurrent_enrolments, index_devices, is_simulated_name
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
+from fleetgrad.server.admin.job_upload import upload_job
 from fleetgrad.server.admin.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
 from fleetgrad.server.admin.transport import AdminTransport
 
@@ -109,6 +112,21 @@ class AdminClient:
         """Return the job, with its current coordinator settings, and its policy specification."""
         table, spec = self.send_request(api.GetJob(), tuple[dict[str, Any], PolicySpec])
         return Job(migrate_job(table), spec)  # during a rolling upgrade, an earlier release can answer
+
+    def read_job(self, job_index: int | None = None) -> jobs.Job:
+        """Return the job at `ClusterStatus.job_index`, by default the current one, with its inputs."""
+
+        def read_entry(index: int) -> Entry:
+            return decode_entry(next(self.iterate_entry_pages(index, index))[0])
+
+        return jobs.read_job_entry(
+            read_entry, self.get_status().job_index if job_index is None else job_index
+        )
+
+    def update_job(self, job: jobs.Job, parent_job_index: int, reason: str = "") -> WriteResult:
+        """Replace the job at `parent_job_index` with the result of `capture_job_update`."""
+        commit_write = partial(self.send_request, schema=WriteResult)
+        return upload_job(commit_write, job, self.get_head_index(), parent_job_index, reason)
 
     def get_server_key(self, includes_private_key: bool = False) -> documents.ServerKey:
         return self.send_request(api.GetServerKey(includes_private_key), documents.ServerKey)

@@ -1,5 +1,6 @@
 """Run the admin API, health endpoints and metrics of a replica."""
 
+import asyncio
 import logging
 from functools import partial
 
@@ -8,6 +9,7 @@ from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.job_migration import migrate_job_inputs
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.service import AdminService
@@ -51,7 +53,8 @@ async def serve_admin(config: ReplicaConfig) -> None:
             ),
             serve_routes(host, address.metrics_port, public_routes, None),
         ):
-            await follower.poll_archive(0.02)
+            migration = migrate_job_inputs(config.name, follower, monitor, service)
+            await asyncio.gather(follower.poll_archive(0.02), migration)
 
 
 def main() -> None:

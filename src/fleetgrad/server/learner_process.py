@@ -10,9 +10,10 @@ from fleetgrad.server.cluster.election import TAKEOVER_SECONDS, LearnerElection
 from fleetgrad.server.cluster.tls import load_server_private_key
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
+from fleetgrad.server.learner.job import JobLearner
 from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.service import LearnerService, StepTimeoutError
-from fleetgrad.server.learner.worker import StepError, StepWorker, create_job_learner
+from fleetgrad.server.learner.worker import StepError, StepWorker
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.storage.commit_log import CommitLog
 
@@ -37,7 +38,8 @@ async def _run_terms(config: ReplicaConfig, service: LearnerService) -> None:
 async def serve_learner(config: ReplicaConfig) -> None:
     follower = ArchiveFollower(config.archive_path)
     server_private_key = load_server_private_key(config)
-    learner = create_job_learner(follower.archive, server_private_key)
+    learner = JobLearner(config, follower, server_private_key)
+    await learner.load_or_exit()
     mirror = PendingMirror(follower.archive, server_private_key)
     gateway_urls = [replica.format_url(port) for replica in config.peers for port in replica.gateway_ports]
     gateway_urls += map(config.format_local_url, config.address.gateway_ports)
@@ -50,6 +52,7 @@ async def serve_learner(config: ReplicaConfig) -> None:
             StepWorker(config.archive_path, learner),
         )
         tasks.create_task(follower.poll_archive(0.01))
+        tasks.create_task(learner.follow_updates())
         for url in gateway_urls:
             tasks.create_task(mirror.poll_gateway(session, url))
         tasks.create_task(_run_terms(config, service))

@@ -137,7 +137,28 @@ class ConfigureTraining(_Request):
     """The fields of `CoordinatorConfig` to change. Numbers may be given as text."""
 
 
-WriteRequest = EnrolDevices | RevokeDevices | SetPause | RollBackPolicy | ConfigureTraining
+class AddJobPart(_Request):
+    write_id: WriteId
+    data: Annotated[bytes, msgspec.Meta(max_length=MAX_WRITE_BYTES)]
+
+
+class UpdateJob(_Request):
+    write_id: WriteId
+    parent_job_index: Index
+    """The write is refused if another job has replaced this one."""
+    job_json: bytes
+    part_indexes: list[Index]
+    last_part: Annotated[bytes, msgspec.Meta(max_length=MAX_WRITE_BYTES)]
+    reason: Reason
+    is_migration: bool
+
+
+NEW_ENTRY_REQUESTS = (AddJobPart, UpdateJob)
+"""A replica from before release 0.5.0 cannot read the entries of these requests."""
+
+WriteRequest = (
+    AddJobPart | UpdateJob | EnrolDevices | RevokeDevices | SetPause | RollBackPolicy | ConfigureTraining
+)
 LogQuery = GetHeadIndex | GetJob | GetPolicy | ReadEntries | ListVersions | GetVersion | ListAdminEntries
 DeviceQuery = FindDevices | ListDevices | ListOutcomes
 Request = GetStatus | GetDashboard | GetServerKey | LogQuery | DeviceQuery | WriteRequest

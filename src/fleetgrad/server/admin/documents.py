@@ -2,6 +2,8 @@
 
 import msgspec
 
+UNREPORTED_RELEASE = "0.4.0 or earlier"
+
 
 class WriteResult(msgspec.Struct, frozen=True):
     head_index: int
@@ -22,12 +24,17 @@ class PolicyDocument(msgspec.Struct, frozen=True):
 class ReplicaStatus(msgspec.Struct, frozen=True):
     name: str
     state: str
-    """`serving`, `degraded` (some workers serve), `waiting`, `catching_up`, `no_quorum` or `unreachable`."""
+    """`serving`, `degraded`, `waiting`, `catching_up`, `no_quorum` or `unreachable`.
+
+    A degraded replica has a gateway worker that does not serve, or cannot run the job.
+    """
     detail: str
-    """What a recovering replica waits for."""
+    """What a recovering replica waits for, or why a replica cannot run the job."""
     lag_entries: int | None
     """How far its archive is behind, or None if its archiver did not answer."""
     pending_agent_count: int
+    release: str = ""
+    """Empty if it is unknown, as for an unreachable replica."""
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -44,6 +51,9 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     revoked_count: int
     active_count: int
     replicas: list[ReplicaStatus]
+    job_index: int = 0
+    """The entry that holds the job. 0 while a job from before release 0.5.0 still depends on input files."""
+    job_digest: str = ""
 
 
 class ServerKey(msgspec.Struct, frozen=True):
@@ -78,7 +88,7 @@ class VersionSummary(msgspec.Struct, frozen=True):
     version: int
     time: str
     origin: str
-    """`genesis`, `round N` or `rollback to N`."""
+    """`genesis`, `round N`, `rollback to N` or `job update`."""
     applied_count: int
     filtered_count: int
     stale_count: int

@@ -8,7 +8,7 @@ import msgspec
 
 from fleetgrad.coordinator import entries
 from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
-from fleetgrad.coordinator.genesis import read_job
+from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
@@ -71,6 +71,8 @@ def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSumma
         counts.update(decode_manifest_table(body.manifest)["code"].tolist())
     elif isinstance(body, Rollback):
         origin = f"rollback to {body.source_version}"
+    elif isinstance(body, entries.JobUpdate):
+        origin = "job update"
     return documents.VersionSummary(
         version=step.version if step else 0,
         time=format_time(entry.unix_time),
@@ -118,6 +120,13 @@ def _describe_devices(device_count: int, first_names: list[str]) -> str:
     return ", ".join(first_names) + remainder
 
 
+def _is_audited(body: entries.EntryBody) -> bool:
+    """The upload of a job, and a replica's migration of one, are no decision of an administrator."""
+    return not (
+        isinstance(body, entries.JobPart) or (isinstance(body, entries.JobUpdate) and body.is_migration)
+    )
+
+
 def _describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
     match entry.body:
         case entries.Enrolment(devices=devices):
@@ -132,6 +141,8 @@ def _describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
             action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
         case entries.Reconfiguration(config=config):
             action, details = "configure", [f"{k}={v}" for k, v in msgspec.structs.asdict(config).items()]
+        case entries.JobUpdate(changes=changes, reason=reason):
+            action, details = "update", [*changes, reason]
         case _:
             action, details = "create", [f"{archive.state.spec.parameter_count} parameters"]
     return documents.AdminEntry(
@@ -147,7 +158,7 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
         case api.GetHeadIndex():
             return archive.head_index
         case api.GetJob():
-            return read_job(archive), archive.state.spec
+            return read_job(archive).config, archive.state.spec
         case api.GetPolicy():
             return _get_policy(archive, resolve_version(query.version))
         case api.ReadEntries():
@@ -158,5 +169,9 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
             return _get_version(archive, resolve_version(query.version))
         case api.ListAdminEntries():
             max_index = archive.head_index if query.max_index is None else query.max_index
-            admin_entries = (e for e in archive.entries.iterate_admin_entries() if e.index <= max_index)
+            admin_entries = (
+                e
+                for e in archive.entries.iterate_admin_entries()
+                if e.index <= max_index and _is_audited(e.body)
+            )
             return [_describe_entry(archive, entry) for entry in islice(admin_entries, query.max_count)]

@@ -42,6 +42,7 @@ class ReplicaMetrics(Collector):
     workers: list[GatewayStatus | None]
     has_quorum: bool
     is_leader: bool
+    has_job_problem: bool
     archive_lag_entries: int | None
     commit_age_seconds: float
     round_overdue_seconds: float
@@ -63,6 +64,9 @@ class ReplicaMetrics(Collector):
         yield _create_gauge("has_quorum", "1 if a majority confirmed the head.", self.has_quorum)
         yield _create_gauge("ready", "1 if every gateway worker serves agents.", is_ready)
         yield _create_gauge("is_leader", "1 if this replica's learner is elected.", self.is_leader)
+        yield _create_gauge(
+            "job_mismatch", "1 if this replica cannot reproduce the committed job.", self.has_job_problem
+        )
         yield _create_gauge(
             "archive_lag_entries", "Confirmed entries that the archive lacks.", self.archive_lag_entries
         )

@@ -22,6 +22,7 @@ from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.returns import ReturnEvaluator
 from fleetgrad.server.admin.round_statistics import RoundStatistics, StatisticsSnapshot
 from fleetgrad.server.admin.status import StatusCollector, summarize_workers
+from fleetgrad.server.cluster.reports import read_job_problem
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
@@ -152,6 +153,7 @@ class Monitor:
             workers=workers,
             has_quorum=head_index is not None,
             is_leader=head_index is not None and leader == self._config.name,
+            has_job_problem=bool(read_job_problem(self._config)),
             archive_lag_entries=None if head_index is None else max(head_index - state.head_index, 0),
             commit_age_seconds=max(time.time() - commit_unix_time, 0.0),
             round_overdue_seconds=self._get_overdue_seconds(),

@@ -9,15 +9,15 @@ from pathlib import Path
 
 import numpy as np
 
-from fleetgrad.coordinator.genesis import read_job
-from fleetgrad.envs.factory import create_task
+from fleetgrad.coordinator.job import read_job
+from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.learning.evaluation import evaluate_returns
-from fleetgrad.learning.factory import create_basis
 from fleetgrad.server.admin.documents import ReturnPoint
 from fleetgrad.storage.archive import Archive, open_replica_archive
 
 EPISODE_COUNT = 256
 MAX_POINT_COUNT = 64
+_RETRY_SECONDS = 10.0
 _DUTY_CYCLE = 0.25
 """The share of one core that evaluation may take from the replica while somebody is watching."""
 
@@ -58,22 +58,29 @@ class ReturnEvaluator:
 
     def _run(self) -> None:
         self._is_requested.wait()
-        try:
-            self._serve_requests(open_replica_archive(self._archive_path, page_cache_mib=1))
-        except Exception:  # the metric goes missing, which has its own alert
-            logger.exception("cannot evaluate the policy")
-            self.points = []
+        archive = open_replica_archive(self._archive_path, page_cache_mib=1)
+        while self._is_requested.wait():
+            try:
+                self._serve_requests(archive)
+            except Exception:  # the metric goes missing, which has its own alert
+                logger.exception("cannot evaluate the policy")
+                self.points, self.thermostat_return = [], None
+                time.sleep(_RETRY_SECONDS)
 
     def _serve_requests(self, archive: Archive) -> None:
-        job = read_job(archive)
-        task = create_task(job.environment)
-        basis = create_basis(job.policy, task)
+        """Return when the job changes. Every version is then evaluated again, on the new job."""
+        self.points, self.thermostat_return = [], None
+        archive.refresh()
+        job_index = archive.state.job_index
+        _, _, task, basis = load_job(read_job(archive), archive.state.spec)
         episodes = np.arange(EPISODE_COUNT)
         self.thermostat_return = float(task.compute_baseline_returns(episodes, episodes)["thermostat"].mean())
         returns: dict[int, float] = {}
         while self._is_requested.wait():
-            self._is_requested.clear()
             archive.refresh()
+            if archive.state.job_index != job_index:
+                return
+            self._is_requested.clear()
             samples = sample_versions(archive)
             requested_samples = samples if self._is_history_requested else samples[-1:]
             self._is_history_requested = False

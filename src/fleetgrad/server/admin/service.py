@@ -75,7 +75,7 @@ class AdminService:
         if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:
             await self._synchronize_archive()
         if isinstance(request, api.WriteRequest):
-            return await self._commit_write(request)
+            return await self.commit_write(request)
         if isinstance(request, api.LogQuery):
             return await self._reader.run_query(answer_log_query, request)
         if isinstance(request, api.DeviceQuery):
@@ -102,7 +102,17 @@ class AdminService:
         ):
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
+    async def _check_releases(self) -> None:
+        """An earlier release stops following the log at an entry that it cannot read."""
+        for replica in (await self._monitor.collect_status(has_quorum=False)).replicas:
+            if replica.release == documents.UNREPORTED_RELEASE:
+                raise InputError(
+                    f"{replica.name} runs release {replica.release}; upgrade every replica first"
+                )
+
+    async def commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
+        if isinstance(request, api.NEW_ENTRY_REQUESTS):
+            await self._check_releases()
         plan = None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:

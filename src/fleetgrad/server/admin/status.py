@@ -67,12 +67,16 @@ class StatusCollector:
         )
         is_recovering = report is not None and report.state is not ReplicaState.READY
         archive = report.archive if report else None
+        job_problem, state = report.job_problem if report else "", summarize_workers(workers)
+        if job_problem and state == "serving":
+            state = "degraded"
         return documents.ReplicaStatus(
             name=replica.name,
-            state=report.state.value if report and is_recovering else summarize_workers(workers),
-            detail=(report.detail or report.process_problem) if report else "",
+            state=report.state.value if report and is_recovering else state,
+            detail=(report.detail or job_problem or report.process_problem) if report else "",
             lag_entries=max(head_index - archive.head_index, 0) if archive else None,
             pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
+            release=(report.release or documents.UNREPORTED_RELEASE) if report else "",
         )
 
     async def collect_status(self, state: State, has_quorum: bool) -> documents.ClusterStatus:
@@ -93,6 +97,8 @@ class StatusCollector:
             replicas=await asyncio.gather(
                 *(self._fetch_replica_status(r, state.head_index) for r in self._config.replicas)
             ),
+            job_index=state.job_index,
+            job_digest=state.job_digest.hex(),
         )
 
     async def collect_traffic(self) -> list[documents.WorkerTraffic]:

@@ -13,6 +13,8 @@ from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
     EntryBody,
+    JobPart,
+    JobUpdate,
     OperatorPause,
     Reconfiguration,
     Revocation,
@@ -21,6 +23,7 @@ from fleetgrad.coordinator.entries import (
     encode_entry,
     hash_entry,
 )
+from fleetgrad.coordinator.job import create_job_update
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.state import apply_entry
 from fleetgrad.errors import InputError
@@ -152,6 +155,19 @@ def _create_reconfiguration(config: CoordinatorConfig, settings: dict[str, Any])
     return Reconfiguration(changed)
 
 
+def _create_job_update(archive: Archive, request: api.UpdateJob) -> JobUpdate:
+    if request.parent_job_index != archive.state.job_index:
+        raise InputError(f"the job was changed concurrently, at index={archive.state.job_index}; try again")
+    return create_job_update(
+        archive,
+        request.job_json,
+        request.part_indexes,
+        request.last_part,
+        request.reason,
+        request.is_migration,
+    )
+
+
 def _create_body(
     archive: Archive, request: api.WriteRequest, concurrent_entries: Sequence[Entry], key_history: KeyHistory
 ) -> EntryBody | None:
@@ -165,13 +181,17 @@ def _create_body(
             return OperatorPause(request.reason)
         case api.RollBackPolicy():
             return create_rollback(archive, request.source_version, request.reason)
+        case api.AddJobPart():
+            return JobPart(request.data)
+        case api.UpdateJob():
+            return _create_job_update(archive, request)
         case api.ConfigureTraining():
             return _create_reconfiguration(archive.state.config, request.settings)
 
 
 def _is_still_valid(plan: WritePlan, concurrent_entries: Sequence[Entry]) -> bool:
-    """Rounds change nothing that a body depends on, except the parent of a rollback."""
-    return not isinstance(plan.body, Rollback) and all(
+    """Rounds change nothing that a body depends on, except the parent of a new version."""
+    return not isinstance(plan.body, Rollback | JobUpdate) and all(
         isinstance(entry.body, Round) for entry in concurrent_entries if entry.index >= plan.result.head_index
     )
 

@@ -11,8 +11,8 @@ from pathlib import Path
 import msgspec
 from nacl.public import PrivateKey
 
+from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.files import convert_table, read_toml
-from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import (
     AdministratorConfig,
     AgentEndpoint,
@@ -25,8 +25,11 @@ from fleetgrad.config.replica import (
     load_replica_config,
 )
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.genesis import create_genesis_entry, read_job
-from fleetgrad.errors import InputError
+from fleetgrad.coordinator.genesis import create_genesis_entry
+from fleetgrad.coordinator.job import Job, list_job_changes, read_job, read_job_entry
+from fleetgrad.coordinator.job_inputs import capture_job_update
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.server.cluster.addresses import normalize_host, select_listen_host
 from fleetgrad.server.cluster.archive_checks import verify_archive
 from fleetgrad.server.cluster.credentials import create_credentials, write_replica_credentials
@@ -37,6 +40,7 @@ from fleetgrad.server.cluster.files import (
     write_file_durably,
 )
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 
 def create_cluster(
@@ -83,25 +87,34 @@ def check_existing_cluster(
             raise InputError(f"{name}={value}, but the cluster in {layout.directory} has {existing_value}")
     if job is None:
         return
-    try:
-        existing_job = migrate_job(msgspec.json.decode(layout.job_path.read_bytes()))
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"{layout.job_path}: {error}") from error
-    tables, existing_tables = (msgspec.json.decode(_encode_job(j)) for j in (job, existing_job))
-    if differences := [
-        f"{table_name}.{key}={existing_tables[table_name].get(key)!r}"
-        for table_name, table in tables.items()
-        for key, value in table.items()
-        if existing_tables[table_name].get(key) != value
-    ]:
+    current, spec, coordinator_configs = _read_local_job(layout, addresses)
+    changes = [
+        f"coordinator.{key}={value!r}"
+        for key, value in msgspec.structs.asdict(current.config.coordinator).items()
+        if all(getattr(job.coordinator, key) != getattr(config, key) for config in coordinator_configs)
+    ] + list_job_changes(Job(current.config, None), Job(job, None))
+    if not changes and current.inputs is not None:
+        changes = list_job_changes(current, Job(job, capture_job_update(job, current, spec).inputs))
+    if changes:
         raise InputError(
-            f"the cluster in {layout.directory} has another job, with {', '.join(differences)}; "
-            "omit --scenario and --set, or choose another --directory"
+            f"the cluster in {layout.directory} has another job, with {', '.join(changes)}; omit --scenario "
+            "and --set and then run `fleetgrad training update`, or choose another --directory"
         )
 
 
-def _encode_job(job: JobConfig) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(job, order="sorted"))
+def _read_local_job(
+    layout: ClusterLayout, addresses: Sequence[ReplicaAddress]
+) -> tuple[Job, PolicySpec, list[CoordinatorConfig]]:
+    """Return the job of the first intact archive, with its first and its current coordinator settings."""
+    for address in addresses:
+        path = load_replica_config(layout.get_replica_config_path(address.name)).archive_path
+        with (
+            contextlib.suppress(FleetgradError, sqlite3.Error),
+            contextlib.closing(Archive(path, read_only=True)) as archive,
+        ):
+            first_config = read_job_entry(archive.entries.read_entry, GENESIS_INDEX).config.coordinator
+            return read_job(archive), archive.state.spec, [first_config, archive.state.config]
+    raise InputError(f"no archive in {layout.directory} has a readable job; omit --scenario and --set")
 
 
 def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
@@ -161,6 +174,5 @@ def _write_archives(
     with contextlib.closing(Archive(paths[0])) as archive:
         if not isinstance(source, Path):
             archive.append_entries([create_genesis_entry(source, time.time())])
-        write_file_durably(layout.job_path, _encode_job(read_job(archive)))
     for path in paths[1:]:
         sync_path(shutil.copyfile(paths[0], path))

@@ -3,11 +3,12 @@
 import asyncio
 import enum
 from collections.abc import Sequence
+from pathlib import Path
 
 import aiohttp
 import msgspec
 
-from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
 from fleetgrad.server.cluster.archiver_client import ArchiveStatus
 from fleetgrad.server.cluster.connections import fetch_document
 from fleetgrad.server.cluster.markers import Marker
@@ -66,6 +67,10 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     peer_disk_ids: dict[str, str] = {}
     """The `disk_id` that answered this supervisor at each peer's configured address."""
     processes: dict[str, ProcessReport] = {}
+    release: str = ""
+    """Empty before release 0.5.0."""
+    job_problem: str = ""
+    """Why this replica neither steps nor evaluates."""
 
     @property
     def process_problem(self) -> str:
@@ -80,6 +85,18 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     @property
     def is_verified_voter(self) -> bool:
         return self.has_quorum and self.database_state is DatabaseState.VERIFIED
+
+
+def get_job_problem_path(config: ReplicaConfig) -> Path:
+    """The learner writes this file while it cannot run the committed job."""
+    return config.data_path / "job-problem"
+
+
+def read_job_problem(config: ReplicaConfig) -> str:
+    try:
+        return get_job_problem_path(config).read_text()
+    except FileNotFoundError:
+        return ""
 
 
 async def fetch_replica_reports(

@@ -11,6 +11,7 @@ from pathlib import Path
 from aiohttp import web
 from msgspec.structs import replace
 
+from fleetgrad import __version__
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.cluster.connections import (
@@ -22,7 +23,7 @@ from fleetgrad.server.cluster.etcd_member import EtcdMember
 from fleetgrad.server.cluster.files import sync_replica_files, try_lock_directory
 from fleetgrad.server.cluster.log_file import get_log_path, limit_log_size
 from fleetgrad.server.cluster.processes import ChildProcess
-from fleetgrad.server.cluster.reports import REPORT_PATH
+from fleetgrad.server.cluster.reports import REPORT_PATH, read_job_problem
 from fleetgrad.server.cluster.services import Services
 from fleetgrad.server.runtime import configure_logging
 from fleetgrad.storage.etcd_binary import find_etcd_binary
@@ -69,7 +70,8 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
 
         async def handle_report(_: web.Request) -> web.Response:
             process_reports = {process.name: process.get_report() for process in processes}
-            return create_document_response(replace(member.report, processes=process_reports))
+            report = replace(member.report, processes=process_reports, release=__version__)
+            return create_document_response(replace(report, job_problem=read_job_problem(config)))
 
         routes = [web.get(REPORT_PATH, handle_report)]
         try:

@@ -1,7 +1,6 @@
 """The learning computation, on its own thread so that it never delays the event loop."""
 
 import asyncio
-import hashlib
 import logging
 import sqlite3
 import time
@@ -10,31 +9,17 @@ from pathlib import Path
 
 from fleetgrad.coordinator.commit import Action, PausingLearner, RoundCommit, commit_round, resume_commit
 from fleetgrad.coordinator.entries import Round
-from fleetgrad.coordinator.genesis import read_job
 from fleetgrad.coordinator.rounds import create_step_context
 from fleetgrad.coordinator.state import State
-from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import FleetgradError
-from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
-from fleetgrad.storage.archive import Archive, open_replica_archive
+from fleetgrad.storage.archive import open_replica_archive
 
 logger = logging.getLogger(__name__)
 
 
 class StepError(FleetgradError):
     """The learning algorithm raised an exception."""
-
-
-def create_job_learner(archive: Archive, server_private_key: bytes) -> Learner:
-    """Build the learner of the log's job. Its seed is secret, so agents cannot predict its samples."""
-    job = read_job(archive)
-    task = create_task(job.environment)
-    basis = create_basis(job.policy, task)
-    if basis.spec != archive.state.spec:
-        raise FleetgradError(f"this replica builds {basis.spec}, but the log has {archive.state.spec}")
-    seed = hashlib.blake2b(key=server_private_key, person=b"fleetgrad-seed", digest_size=7).digest()
-    return create_learner(job.learning, basis, task, int.from_bytes(seed, "little"))
 
 
 class _GuardedLearner:

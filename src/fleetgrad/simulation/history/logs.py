@@ -11,6 +11,7 @@ from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
     Genesis,
+    JobUpdate,
     OperatorPause,
     Reconfiguration,
     Revocation,
@@ -88,7 +89,7 @@ class LogView:
                 self._revoked_agents.update(self._agent_names[i] for i in indexes if i in self._agent_names)
             case OperatorPause(reason=reason):
                 self._is_paused_by_operator = bool(reason)
-            case Rollback(step=step):
+            case Rollback(step=step) | JobUpdate(step=Step() as step):
                 self._rollback_version = step.version
             case Round() as body:
                 self._add_round(body)

@@ -1,0 +1,180 @@
+"""The job as the log stores it, and the rules for changing it. No environment code runs here."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from msgspec.structs import astuple, replace
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.config.environment import BUILDINGS
+from fleetgrad.config.migration import migrate_job
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, JobPart, JobUpdate, Step, hash_job
+from fleetgrad.envs.probe import find_probe_difference
+from fleetgrad.envs.task import ObservationField
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.messages import DeviceSettings
+
+ReadEntry = Callable[[int], Entry]
+
+_PROBE_NAME = "probe"
+_FIXED_PREFIXES = ("policy.", "learning.discount", "initial_weights", "observation_scaling")
+"""Devices are provisioned with these. `policy.action_std` is the exception, since replies carry it."""
+_GRADIENT_NEUTRAL_PREFIXES = ("learning.", "environment.simulator")
+
+
+class JobInputs(msgspec.Struct, frozen=True):
+    """What a job takes from input files and from environment code."""
+
+    observation_schema: dict[str, ObservationField]
+    action_description: str
+    action_std: float
+    calendar: bytes
+    """`Calendar.to_arrays` as safetensors, or empty."""
+    initial_parameters: bytes
+    """Little-endian float32, or empty if they come from the seed."""
+    probe: bytes
+    """From `encode_probe`, or empty if the environment's episodes are not reproducible."""
+    digests: dict[str, str]
+    """Of each parsed input, by its name."""
+
+
+class Job(msgspec.Struct, frozen=True):
+    config: JobConfig
+    inputs: JobInputs | None
+    """None for a job from before release 0.5.0, until a replica or `training update` commits its inputs."""
+
+
+def encode_probe(values: FloatArray) -> bytes:
+    return safetensors.numpy.save({_PROBE_NAME: values})
+
+
+def decode_probe(data: bytes) -> FloatArray:
+    return safetensors.numpy.load(data)[_PROBE_NAME]
+
+
+def create_device_settings(config: JobConfig, action_std: float) -> DeviceSettings:
+    environment = config.environment
+    weights = astuple(environment.reward) if environment.name == BUILDINGS else ()
+    return DeviceSettings(float(np.float32(action_std)), tuple(np.array(weights, np.float32).tolist()))
+
+
+def _decode_job(job_json: bytes, inputs: bytes) -> Job:
+    config = migrate_job(msgspec.json.decode(job_json))
+    return Job(config, msgspec.msgpack.decode(inputs, type=JobInputs) if inputs else None)
+
+
+def _join_parts(read_entry: ReadEntry, part_indexes: list[int], last_part: bytes) -> bytes:
+    """An index of another kind of entry is skipped, so that the job's digest does not match."""
+    bodies = (read_entry(index).body for index in part_indexes)
+    return b"".join(body.data for body in bodies if isinstance(body, JobPart)) + last_part
+
+
+def read_job_entry(read_entry: ReadEntry, job_index: int) -> Job:
+    """Return the job at `State.job_index`. Its coordinator settings may be outdated."""
+    body = read_entry(max(job_index, 1)).body
+    if isinstance(body, Genesis):
+        return _decode_job(body.job_json, body.job_inputs)
+    assert isinstance(body, JobUpdate)
+    inputs = _join_parts(read_entry, body.part_indexes, body.last_part)
+    if hash_job(body.job_json, inputs) != body.job_digest:
+        raise ChainError(f"the job at index={job_index} does not match its job_digest")
+    return _decode_job(body.job_json, inputs)
+
+
+def _create_entry_reader(committed: CommittedState) -> ReadEntry:
+    return lambda index: next(committed.iterate_entries(index, index))
+
+
+def read_job(committed: CommittedState) -> Job:
+    """Return the current job, with the current coordinator settings."""
+    job = read_job_entry(_create_entry_reader(committed), committed.state.job_index)
+    return Job(replace(job.config, coordinator=committed.state.config), job.inputs)
+
+
+def _iterate_settings(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _iterate_settings(value, f"{prefix}{key}.")
+        else:
+            yield prefix + key, value
+
+
+def _list_values(config: JobConfig, inputs: JobInputs | None) -> dict[str, Any]:
+    """Return the settings by dotted key. The digests of the input files stand for their paths."""
+    table = msgspec.json.decode(msgspec.json.encode(config))
+    del table["coordinator"], table["policy"]["initial_weights"]
+    calendar = table["environment"]["calendar"] or {}
+    table["environment"]["calendar"] = {key: calendar[key] for key in calendar if not key.endswith("_file")}
+    return dict(_iterate_settings(table)) | (inputs.digests if inputs else {})
+
+
+def list_job_changes(old: Job, new: Job) -> list[str]:
+    """Return each difference outside `[coordinator]`, as `name: old value -> new value`."""
+    old_values = _list_values(old.config, old.inputs)
+    new_values = _list_values(new.config, old.inputs and new.inputs)
+    changes = [
+        f"{name}: {old_values.get(name)} -> {new_values.get(name)}"
+        for name in old_values | new_values
+        if old_values.get(name) != new_values.get(name)
+    ]
+    probes = [decode_probe(job.inputs.probe) for job in (old, new) if job.inputs and job.inputs.probe]
+    is_unexplained = all(change.startswith(("learning.", "policy.")) for change in changes)
+    if is_unexplained and old.inputs and probes and (len(probes) == 1 or find_probe_difference(*probes)):
+        changes.append("environment code")
+    return changes
+
+
+def check_job_changes(changes: list[str]) -> None:
+    is_fixed = [c.startswith(_FIXED_PREFIXES) and not c.startswith("policy.action_std") for c in changes]
+    if any(is_fixed):
+        raise InputError(
+            f"cannot change {changes[is_fixed.index(True)]}, because devices are provisioned with it; "
+            "create a new cluster for this scenario"
+        )
+
+
+def create_job_update(
+    committed: CommittedState,
+    job_json: bytes,
+    part_indexes: list[int],
+    last_part: bytes,
+    reason: str,
+    is_migration: bool,
+) -> JobUpdate:
+    """Validate an uploaded job. The body is valid only directly after `committed.state`."""
+    state, read_entry = committed.state, _create_entry_reader(committed)
+    if not all(0 < index <= state.head_index for index in part_indexes):
+        raise InputError(f"part_indexes={part_indexes} are not within head_index={state.head_index}")
+    data = _join_parts(read_entry, part_indexes, last_part)
+    try:
+        config = msgspec.json.decode(job_json, type=JobConfig)
+        inputs = msgspec.msgpack.decode(data, type=JobInputs)
+    except msgspec.DecodeError as error:
+        raise InputError(f"the uploaded job is invalid: {error}") from error
+    current = read_job(committed)
+    changes = list_job_changes(current, Job(config, inputs))
+    check_job_changes(changes)
+    # Without committed inputs, nothing shows whether an operator's files are those of the earlier gradients.
+    keeps_gradients = is_migration or (
+        current.inputs is not None and all(c.startswith(_GRADIENT_NEUTRAL_PREFIXES) for c in changes)
+    )
+    step = Step(state.version + 1, b"", state.policy_digest, state.optimizer_state)
+    settings = create_device_settings(config, inputs.action_std)
+    provisioned_settings = create_device_settings(read_job_entry(read_entry, 1).config, state.spec.action_std)
+    return JobUpdate(
+        job_json=job_json,
+        part_indexes=part_indexes,
+        last_part=last_part,
+        job_digest=hash_job(job_json, data),
+        device_settings=settings,
+        requires_device_settings=settings != provisioned_settings,
+        step=None if keeps_gradients else step,
+        changes=changes,
+        reason=reason,
+        is_migration=is_migration,
+    )

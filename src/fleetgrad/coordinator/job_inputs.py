@@ -1,0 +1,200 @@
+"""Capturing a job's inputs from files and environment code, and rebuilding its task and basis from them."""
+
+import dataclasses
+import hashlib
+import logging
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from msgspec.structs import replace
+
+from fleetgrad.config.environment import BUILDINGS, EnvironmentConfig
+from fleetgrad.config.fedpg_br import check_cluster_algorithm
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.job import (
+    Job,
+    JobInputs,
+    check_job_changes,
+    decode_probe,
+    encode_probe,
+    list_job_changes,
+)
+from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
+from fleetgrad.envs.description import describe_task
+from fleetgrad.envs.factory import create_task
+from fleetgrad.envs.probe import find_probe_difference, run_probe
+from fleetgrad.envs.task import ObservationField, Task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.quantizer import get_encoded_size
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.protocol.messages import MAX_BLOCKS_PER_SUBMISSION
+
+_MAX_GRADIENT_BYTES_PER_REQUEST = 1100
+_UNSCALED_BOUND_BEFORE_0_5 = 1e6
+
+logger = logging.getLogger(__name__)
+
+
+class EnvironmentMismatchError(InputError):
+    def __init__(self, config: JobConfig, difference: str) -> None:
+        super().__init__(
+            f"environment mismatch: this machine's code for name={config.environment.name!r} behaves "
+            f"differently from the committed job: {difference}"
+        )
+
+
+class LoadedJob(NamedTuple):
+    config: JobConfig
+    inputs: JobInputs
+    task: Task
+    basis: BlockBasis
+    """Its spec has the job's current `action_std`, and so may not have the provisioned fingerprint."""
+
+
+def _apply_scaling(config: EnvironmentConfig, fields: list[ObservationField]) -> EnvironmentConfig:
+    """Make `fields` the default scaling, in place of the bounds that a Gymnasium environment has today."""
+    if config.name == BUILDINGS:
+        return config
+    return replace(
+        config,
+        observation_offset=config.observation_offset or tuple(field.offset for field in fields),
+        observation_scale=config.observation_scale or tuple(field.scale for field in fields),
+    )
+
+
+def _list_scaling(schema: dict[str, ObservationField]) -> list[tuple[str, float, float]]:
+    return [(name, field.offset, field.scale) for name, field in schema.items()]
+
+
+def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) -> dict[str, str]:
+    contents = {
+        "observation_scaling": msgspec.json.encode(_list_scaling(describe_task(task).observation_schema))
+    }
+    if calendar is not None:
+        tariff = None if calendar.prices is None else [calendar.prices]
+        groups = {"weather": calendar.weather, "tariff": tariff, "events": calendar.events}
+        contents |= {name: b"".join(a.tobytes() for a in arrays) for name, arrays in groups.items() if arrays}
+    digests = {name: hashlib.blake2b(data, digest_size=16).hexdigest() for name, data in contents.items()}
+    return digests | ({"initial_weights": spec.initial_weights_digest} if spec.initial_weights_digest else {})
+
+
+def _check_submission_size(spec: PolicySpec) -> None:
+    gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
+    if gradient_bytes > _MAX_GRADIENT_BYTES_PER_REQUEST:
+        raise InputError(
+            f"a submission of {gradient_bytes} bytes exceeds the {_MAX_GRADIENT_BYTES_PER_REQUEST} that "
+            f"fit a datagram; raise policy.block_count={spec.block_count} or lower "
+            f"policy.gradient_bits={spec.gradient_bits}"
+        )
+
+
+def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, basis: BlockBasis) -> LoadedJob:
+    check_cluster_algorithm(config.learning.algorithm)
+    _check_submission_size(basis.spec)
+    create_learner(config.learning, basis, task, seed=0)  # a job that it rejects must not be committed
+    probe = run_probe(task)
+    if difference := find_probe_difference(probe, run_probe(task)):
+        logger.warning(
+            "environment name=%r is not reproducible from its seeds, so replicas cannot verify its code: %s",
+            config.environment.name,
+            difference,
+        )
+    spec, description = basis.spec, describe_task(task)
+    inputs = JobInputs(
+        observation_schema=description.observation_schema,
+        action_description=description.action_description,
+        action_std=float(spec.action_std),
+        calendar=safetensors.numpy.save(calendar.to_arrays()) if calendar else b"",
+        initial_parameters=basis.initial_parameters.astype("<f4").tobytes()
+        if spec.initial_weights_digest
+        else b"",
+        probe=b"" if difference else encode_probe(probe),
+        digests=_compute_digests(calendar, task, spec),
+    )
+    return LoadedJob(config, inputs, task, basis)
+
+
+def _read_task(config: EnvironmentConfig) -> tuple[Calendar | None, Task]:
+    calendar = read_calendar(config.calendar) if config.calendar else None
+    return calendar, create_task(config, calendar)
+
+
+def _restore_basis(spec: PolicySpec, inputs: JobInputs, action_std: float) -> BlockBasis:
+    parameters = np.frombuffer(inputs.initial_parameters, "<f4") if inputs.initial_parameters else None
+    return BlockBasis(dataclasses.replace(spec, action_std=action_std), parameters)
+
+
+def _check_dimensions(config: JobConfig, task: Task, spec: PolicySpec) -> None:
+    actual = (len(task.observation_names), task.action_size, task.action_kind)
+    expected = (spec.observation_size, spec.action_size, spec.action_kind)
+    if actual != expected:
+        raise EnvironmentMismatchError(
+            config, f"(observation_size, action_size, action_kind)={actual}, expected {expected}"
+        )
+
+
+def capture_job(config: JobConfig) -> LoadedJob:
+    """Read the input files and run the environment of a new cluster's job."""
+    calendar, task = _read_task(config.environment)
+    return _capture_inputs(config, calendar, task, create_basis(config.policy, task))
+
+
+def _list_committed_fields(config: JobConfig, current: Job) -> list[ObservationField]:
+    if current.inputs is not None:
+        return list(current.inputs.observation_schema.values())
+    # The policy was trained with the scaling of an earlier release, which left wider bounds unscaled.
+    environment = replace(config.environment, calendar=None, observation_offset=(), observation_scale=())
+    return [
+        field
+        if abs(field.offset) + field.scale < _UNSCALED_BOUND_BEFORE_0_5
+        else ObservationField("", 0.0, 1.0)
+        for field in describe_task(create_task(environment)).observation_schema.values()
+    ]
+
+
+def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> LoadedJob:
+    """Like `capture_job`, but keep the initial weights and the observation scaling of `current`."""
+    check_job_changes(list_job_changes(Job(current.config, None), Job(config, None)))
+    calendar, task = _read_task(_apply_scaling(config.environment, _list_committed_fields(config, current)))
+    _check_dimensions(config, task, spec)
+    if current.inputs is None:
+        basis = create_basis(config.policy, task)
+        if basis.spec.initial_weights_digest != spec.initial_weights_digest:
+            raise InputError(
+                f"initial_weights={config.policy.initial_weights!r} has digest "
+                f"{basis.spec.initial_weights_digest!r}, expected {spec.initial_weights_digest!r}"
+            )
+    else:
+        action_std = create_basis(replace(config.policy, initial_weights=""), task).spec.action_std
+        basis = _restore_basis(spec, current.inputs, action_std)
+    return _capture_inputs(config, calendar, task, basis)
+
+
+def load_basis(inputs: JobInputs, spec: PolicySpec) -> BlockBasis:
+    """Needs neither an input file nor the environment's code."""
+    return _restore_basis(spec, inputs, inputs.action_std)
+
+
+def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
+    """Rebuild a committed job. Only a job without `inputs` reads files.
+
+    Raises:
+        EnvironmentMismatchError: This machine's environment is not the committed one.
+    """
+    config, inputs = job.config, job.inputs
+    if inputs is None:
+        return capture_job_update(config, job, spec)
+    calendar = Calendar.from_arrays(safetensors.numpy.load(inputs.calendar)) if inputs.calendar else None
+    task = create_task(_apply_scaling(config.environment, list(inputs.observation_schema.values())), calendar)
+    _check_dimensions(config, task, spec)
+    schemas = (describe_task(task).observation_schema, inputs.observation_schema)
+    for actual, expected in zip(*map(_list_scaling, schemas), strict=True):
+        if actual[0] != expected[0] or not np.allclose(actual[1:], expected[1:], rtol=1e-6, atol=0):
+            raise EnvironmentMismatchError(config, f"(name, offset, scale)={actual}, expected {expected}")
+    if inputs.probe and (difference := find_probe_difference(decode_probe(inputs.probe), run_probe(task))):
+        raise EnvironmentMismatchError(config, difference)
+    return LoadedJob(config, inputs, task, load_basis(inputs, spec))

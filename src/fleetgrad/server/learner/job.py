@@ -1,0 +1,75 @@
+"""The learner of the committed job. A replica that cannot reproduce that job never steps."""
+
+import asyncio
+import hashlib
+import logging
+import os
+import threading
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.coordinator.job import read_job
+from fleetgrad.coordinator.job_inputs import load_job
+from fleetgrad.errors import FleetgradError
+from fleetgrad.learning.factory import create_learner
+from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.server.cluster.files import write_file_durably
+from fleetgrad.server.cluster.reports import get_job_problem_path
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.storage.archive import open_replica_archive
+
+_MIN_LOAD_TIMEOUT_SECONDS = 30.0
+_RESTART_DELAY_SECONDS = 5.0
+_POLL_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class JobLearner:
+    """Builds a new learner whenever the job changes. Its seed is secret, so agents cannot predict samples."""
+
+    def __init__(self, config: ReplicaConfig, follower: ArchiveFollower, server_private_key: bytes) -> None:
+        self._problem_path = get_job_problem_path(config)
+        self._follower = follower
+        self._archive = open_replica_archive(config.archive_path, page_cache_mib=1)
+        seed = hashlib.blake2b(key=server_private_key, person=b"fleetgrad-seed", digest_size=7).digest()
+        self._seed = int.from_bytes(seed, "little")
+        self._lock = threading.Lock()
+        self._learner: Learner | None = None
+        self._job_index = 0
+
+    def prepare_step(self, context: StepContext) -> None:
+        self._load_learner().prepare_step(context)
+
+    def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
+        return self._load_learner().compute_step(context, batch)
+
+    def _load_learner(self) -> Learner:
+        with self._lock:
+            self._archive.refresh()
+            state = self._archive.state
+            if self._learner is None or self._job_index != state.job_index:
+                job = load_job(read_job(self._archive), state.spec)
+                self._learner = create_learner(job.config.learning, job.basis, job.task, self._seed)
+                self._job_index = state.job_index
+            return self._learner
+
+    async def load_or_exit(self, delay_seconds: float = _RESTART_DELAY_SECONDS) -> None:
+        """Load the job, or report why not and exit: only a new process imports corrected code."""
+        timeout_seconds = max(_MIN_LOAD_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
+        try:
+            await asyncio.wait_for(asyncio.to_thread(self._load_learner), timeout_seconds)
+        except Exception as error:  # an environment's code can raise anything
+            cause = str(error) if isinstance(error, FleetgradError) else repr(error)
+            logger.error("cannot run the job: %s", cause, exc_info=not isinstance(error, FleetgradError))
+            write_file_durably(self._problem_path, f"cannot run the job: {cause}".encode())
+            await asyncio.sleep(delay_seconds)
+            os._exit(0)  # an ordinary exit would join a stuck thread
+        self._problem_path.unlink(missing_ok=True)
+
+    async def follow_updates(self) -> None:
+        """Load each new job at once, so that a standby that cannot run it also leaves the election."""
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if self._follower.state.job_index > self._job_index:
+                await self.load_or_exit(delay_seconds=0)
