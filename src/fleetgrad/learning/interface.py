@@ -52,6 +52,12 @@ class StepResult:
     """If not empty, the step is unsafe for this reason and is not committed."""
     diagnostics: Mapping[str, float] = field(default_factory=dict)
     """A few figures for monitoring, stored with the version."""
+    rule: str = "filter"
+    """The name under which operators see a row that is not `accepted`, such as `norm_bound`."""
+    scores: FloatArray | None = None
+    """Each row's statistic under `rule`, divided by the bound above which it is refused."""
+    rows: FloatArray | None = None
+    """The whitened gradients, refused ones included. Without them, the diagnosis uses the raw gradients."""
     rollback_version: int | None = None
     """If set, the weights of this version are committed as a new version, with `optimizer_state`."""
 
