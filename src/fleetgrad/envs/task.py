@@ -1,6 +1,6 @@
 """The interface between a control task and the code that trains on it. Imports only NumPy."""
 
-from typing import Literal, NamedTuple, Protocol, runtime_checkable
+from typing import Any, Literal, NamedTuple, Protocol, cast, runtime_checkable
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.policy.spec import ActionKind
@@ -91,3 +91,11 @@ class Task(Protocol):
 
         The key "thermostat" is always present: the best constant action.
         """
+
+
+def get_training_task(task: Task) -> Task:
+    """Return the task's optional `training_task`, whose fleet population is the controllers' own models.
+
+    A wrapper that forwards attributes is returned as it is, so wrap the result of this function.
+    """
+    return cast(Any, task).training_task if hasattr(type(task), "training_task") else task

@@ -7,7 +7,7 @@ from typing import NamedTuple, NotRequired, TypedDict, Unpack, cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task
+from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task, get_training_task
 from fleetgrad.estimation.advantages import (
     assign_seed_indexes,
     compute_advantages,
@@ -136,6 +136,7 @@ def estimate_gradients(
     and a baseline from episodes that share a seed. Episodes and exploration noise depend only on `rng`.
     `action_std` replaces that of `spec`; it may be 0 for a pathwise estimate.
     """
+    task = get_training_task(task)
     exploring_spec = spec if action_std is None else replace(spec, action_std=action_std)
     activations_per_member = episode_count * task.horizon * sum(size for _, size in spec.layer_shapes)
     batch_size = max(1, _MAX_BATCH_ACTIVATIONS // activations_per_member)

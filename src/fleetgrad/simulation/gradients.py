@@ -12,7 +12,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.factory import create_task
-from fleetgrad.envs.task import Task
+from fleetgrad.envs.task import Task, get_training_task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis
@@ -63,7 +63,7 @@ class Trainer:
         self.basis = create_basis(scenario.policy, self.task)
         self._attacks = create_attacks(scenario.fleet)
         self._attack_setting = f"fleet.attack={scenario.fleet.attack!r}"
-        self._attack_tasks = [attack.wrap_task(self.task) for attack in self._attacks]
+        self._attack_tasks = [attack.wrap_task(get_training_task(self.task)) for attack in self._attacks]
         self._adversary_count = scenario.fleet.adversary_count if self._attacks else 0
         self._policies: dict[int, Coefficients] = {}
         self._get_parameters = lru_cache(_CACHED_PARAMETER_COUNT)(self.basis.reconstruct)

@@ -1,7 +1,7 @@
 """Non-learning controllers, and their tuning."""
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -25,6 +25,15 @@ class PrecoolingSchedule(NamedTuple):
     peak_precooling_hours: float = 3
     event_precooling_hours: float = 6
     recovery_hours: float = 1
+
+
+TUNED_SCHEDULE = PrecoolingSchedule(
+    0.35625, -0.4125, 0.4125, 0.3125, 0.46875, 0.6875, -0.2, -0.41875, 0.25, 1, 8, 1
+)
+"""The result of `tune_precooling` on the default fleet."""
+
+Schedule: TypeAlias = Callable[[Days], FloatArray]
+"""Returns the actions for some days, with shape (24, rows)."""
 
 
 def _count_hours_until(is_selected: BoolArray) -> FloatArray:
@@ -65,6 +74,11 @@ def create_precooling_planner(days: Days) -> Callable[[PrecoolingSchedule], Floa
         return planned
 
     return plan_actions
+
+
+def plan_tuned_precooling(days: Days) -> FloatArray:
+    """The default `Schedule`."""
+    return create_precooling_planner(days)(TUNED_SCHEDULE)
 
 
 def _search_action(compute_return: Callable[[float], float]) -> float:

@@ -14,7 +14,7 @@ HOURS = np.arange(HOUR_COUNT, dtype=np.float64)[:, None]
 
 # Streams of `draw_uniform`. Stream 0 of a member key is the building.
 TARIFF_STREAM, WEATHER_STREAM, EVENT_STREAM, OCCUPANCY_STREAM, FORECAST_STREAM, STATE_STREAM = range(1, 7)
-CALENDAR_STREAM = 7
+CALENDAR_STREAM, LOG_STREAM = 7, 8
 
 
 class Weather(NamedTuple):

@@ -56,11 +56,10 @@ class Nameplate:
 
 
 @dataclass(frozen=True)
-class Buildings:
-    """True parameters, with the units of `BuildingType`. Each array has shape (rows,)."""
+class BuildingParameters:
+    """True or fitted parameters, with the units of `BuildingType`. Each array has shape (rows,)."""
 
     nameplate: Nameplate
-    type_indexes: IntArray
     interior_capacitance: FloatArray
     envelope_capacitance: FloatArray
     coupling_resistance: FloatArray
@@ -69,10 +68,17 @@ class Buildings:
     solar_aperture: FloatArray
     occupied_gain: FloatArray
     carnot_fraction: FloatArray
-    vacancy_start_hour: FloatArray
-    vacancy_hours: FloatArray
     lift_sensitivity: float
     """1 if efficiency follows the outdoor temperature, 0 if it is constant."""
+
+
+@dataclass(frozen=True)
+class Buildings(BuildingParameters):
+    """Simulated buildings: true parameters, types and the occupants' habits."""
+
+    type_indexes: IntArray
+    vacancy_start_hour: FloatArray
+    vacancy_hours: FloatArray
 
 
 def draw_buildings(member_keys: Keys, mismatch: float, diversity: float) -> Buildings:

@@ -1,19 +1,31 @@
 """The control problem of one day per row: dynamics, the local thermostat and the reward."""
 
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.config.environment import RewardConfig
 from fleetgrad.envs.buildings.days import HOUR_COUNT, Days
-from fleetgrad.envs.buildings.population import Buildings
+from fleetgrad.envs.buildings.population import BuildingParameters
 from fleetgrad.envs.buildings.thermal import create_thermal_model
 
 SETPOINT_RANGE = 5.0
 """setpoint = preferred temperature + SETPOINT_RANGE * action, in K."""
 COMFORT_HALF_WIDTH = 2.0  # K
 REFERENCE_FLOOR_AREA = 150.0  # m²
+
+
+class RewardWeights(Protocol):
+    """The fields of `config.environment.RewardConfig`, which a controller does not import."""
+
+    @property
+    def cost_weight(self) -> float: ...
+
+    @property
+    def event_charge(self) -> float: ...
+
+    @property
+    def discomfort_weight(self) -> float: ...
 
 
 class Transition(NamedTuple):
@@ -27,10 +39,11 @@ class ControlProblem:
     """Holds no episode state, so several controllers can be run on the same days."""
 
     def __init__(
-        self, buildings: Buildings, days: Days, initial_state: FloatArray, reward: RewardConfig
+        self, buildings: BuildingParameters, days: Days, initial_state: FloatArray, reward: RewardWeights
     ) -> None:
         self.buildings = buildings
         self.days = days
+        self.reward = reward
         self.initial_state = initial_state
         self.model = create_thermal_model(buildings, days)
         efficiency = self.model.coefficient_of_performance
@@ -50,13 +63,8 @@ class ControlProblem:
         self.discomfort_prices = reward.discomfort_weight * importance * self.occupied_hours
 
     def advance_hour(self, hour: int, state: FloatArray, actions: FloatArray) -> Transition:
-        """Cool at the constant power that reaches the setpoint at the end of the hour, within capacity."""
-        model = self.model
         preferred = self.buildings.nameplate.preferred_temperature
-        state = model.transition[:, 0] * state[0] + model.transition[:, 1] * state[1] + model.forcing[hour]
-        demand = (state[0] - preferred - SETPOINT_RANGE * actions) / model.cooling_response[0]
-        cooling = np.minimum(np.maximum(demand, 0.0), model.cooling_limit[hour])
-        state -= model.cooling_response * cooling
+        state, cooling = self.model.advance_state(hour, state, preferred + SETPOINT_RANGE * actions)
         violation = np.maximum(np.abs(state[0] - preferred) - COMFORT_HALF_WIDTH, 0.0)
         penalty = self.cooling_prices[hour] * cooling + self.discomfort_prices[hour] * violation * violation
         if hour == HOUR_COUNT - 1:

@@ -1,6 +1,7 @@
 """The building fleet as a `Task`."""
 
-from functools import cached_property
+import copy
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from fleetgrad.envs.buildings.days import HOUR_COUNT
 from fleetgrad.envs.buildings.observations import OBSERVATION_NAMES, OBSERVATION_SCHEMA, Observer
 from fleetgrad.envs.buildings.population import BUILDING_TYPES, draw_buildings
 from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem, Transition
+from fleetgrad.envs.buildings.simulated_logs import FittedModelCache
 from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.envs.task import Population
 from fleetgrad.policy.spec import ActionKind
@@ -72,6 +74,15 @@ class BuildingTask:
         """If `calendar` is given, the files that `config.calendar` names are not read."""
         self._config = config
         self._calendar = calendar or (read_calendar(config.calendar) if config.calendar else None)
+        self._fitted_models: FittedModelCache | None = None
+
+    @cached_property
+    def training_task(self) -> "BuildingTask":
+        """This task, with each fleet member's building replaced by the model that its controller fits."""
+        task = copy.copy(self)
+        task._fitted_models = FittedModelCache(partial(self.create_problem, "fleet"), self._config.seed)
+        task.training_task = task
+        return task
 
     def _get_model_error(self, population: Population) -> tuple[float, float]:
         """Return the population's (mismatch, diversity)."""
@@ -105,7 +116,10 @@ class BuildingTask:
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> BuildingEpisodes:
-        return BuildingEpisodes(self.create_problem(population, member_indexes, episode_seeds))
+        problem = self.create_problem(population, member_indexes, episode_seeds)
+        if self._fitted_models and population == "fleet":
+            problem = self._fitted_models.replace_buildings(problem, member_indexes)
+        return BuildingEpisodes(problem)
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
         member_keys = derive_member_keys(self._config.seed, population, member_indexes)

@@ -12,7 +12,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.days import Days
-from fleetgrad.envs.buildings.population import Buildings
+from fleetgrad.envs.buildings.population import BuildingParameters
 
 INTERIOR_SOLAR_SHARE = 0.4
 VACANT_GAIN_SHARE = 0.3
@@ -36,6 +36,19 @@ class ThermalModel:
     cooling_limit: FloatArray  # (24, rows)
     coefficient_of_performance: FloatArray  # (24, rows)
 
+    def advance_state(
+        self, hour: int, state: FloatArray, setpoints: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Cool at the constant power that reaches the setpoint at the end of the hour, within capacity.
+
+        Return the next state and that power.
+        """
+        state = self.transition[:, 0] * state[0] + self.transition[:, 1] * state[1] + self.forcing[hour]
+        demand = (state[0] - setpoints) / self.cooling_response[0]
+        cooling = np.minimum(np.maximum(demand, 0.0), self.cooling_limit[hour])
+        state -= self.cooling_response * cooling
+        return state, cooling
+
 
 def _discretize(system: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Return exp(A) and its integral over one hour for 2x2 matrices A, by Sylvester's formula."""
@@ -51,7 +64,7 @@ def _discretize(system: FloatArray) -> tuple[FloatArray, FloatArray]:
     )
 
 
-def create_thermal_model(buildings: Buildings, days: Days) -> ThermalModel:
+def create_thermal_model(buildings: BuildingParameters, days: Days) -> ThermalModel:
     capacitances = np.array([buildings.interior_capacitance, buildings.envelope_capacitance])
     coupling = 1 / buildings.coupling_resistance
     ventilation = 1 / buildings.ventilation_resistance

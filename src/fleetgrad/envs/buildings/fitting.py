@@ -1,0 +1,164 @@
+"""Fits a building's parameters to its controller's own log.
+
+The fit simulates the building and its thermostat from the logged setpoints, which are exact, and compares
+the result with the measured temperature and cooling. Noisy measurements are never inputs of the model, so
+their noise does not bias the parameters. A row of a log is one day; a building's days are adjacent rows.
+"""
+
+from dataclasses import dataclass, fields, is_dataclass
+from typing import Any, NamedTuple, TypeVar, cast
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.envs.buildings.days import HOUR_COUNT, Days
+from fleetgrad.envs.buildings.population import BuildingParameters, Nameplate
+from fleetgrad.envs.buildings.thermal import ThermalModel, create_thermal_model
+
+Rows = TypeVar("Rows")
+
+PRIOR_STD = 0.4
+"""Of the logarithm of each thermal parameter, around its nameplate value."""
+TEMPERATURE_STD = 0.6  # K
+LOAD_RATIO_STD = 0.12
+"""Of the cooling over the rated capacity."""
+_NOMINAL_CARNOT_FRACTION = 0.42
+_RESIDUAL_CORRELATION = 0.4
+"""From one hour to the next: unmeasured heat gains last for hours."""
+_OUTLIER_RESIDUAL = 2.0
+"""In standard deviations. Huber's loss is linear beyond it."""
+_WARM_UP_HOURS = 6
+_ITERATION_COUNT = 4
+_MAX_STEP = 0.5
+_DIFFERENCE_STEP = 1e-5
+
+
+@dataclass(frozen=True)
+class BuildingLog:
+    """Hourly values with shape (24, rows). A missing measurement is NaN."""
+
+    days: Days
+    """As the controller knew them: the irradiance of `days.weather` is a forecast."""
+    setpoints: FloatArray  # °C, including the occupants' overrides
+    indoor_temperatures: FloatArray  # °C, at the end of the hour
+    cooling: FloatArray  # kW of heat, estimated from the compressor's run time
+    power: FloatArray  # kW of electricity
+
+
+class FittedModels(NamedTuple):
+    """Each array's last axis is the building."""
+
+    log_parameters: FloatArray
+    """The logarithms of the seven thermal fields of `BuildingParameters`, in order."""
+    carnot_fraction: FloatArray
+
+    def create_parameters(self, nameplate: Nameplate) -> BuildingParameters:
+        interior, envelope, coupling, conduction, ventilation, aperture, gain = np.exp(self.log_parameters)
+        return BuildingParameters(
+            nameplate, interior, envelope, coupling, conduction, ventilation, aperture, gain,
+            self.carnot_fraction, lift_sensitivity=1.0,
+        )  # fmt: skip
+
+
+def select_rows(record: Rows, indexes: IntArray) -> Rows:
+    """Index the last axis of every array in nested dataclasses and named tuples."""
+    value = cast(Any, record)
+    if isinstance(value, np.ndarray):
+        return cast(Rows, value.take(indexes, axis=-1))
+    items = [getattr(value, field.name) for field in fields(value)] if is_dataclass(value) else value
+    return type(record)(*(select_rows(item, indexes) for item in items))
+
+
+def create_nameplate_models(nameplate: Nameplate) -> FittedModels:
+    """Return the prior: typical proportions of the estimated capacitance and heat loss, and of the area."""
+    capacitance, resistance = nameplate.estimated_capacitance, 1 / nameplate.estimated_heat_loss
+    area = nameplate.floor_area
+    values = [0.15 * capacitance, 0.85 * capacitance, 100 / area, 1.4 * resistance, 2.5 * resistance]
+    return FittedModels(
+        np.log([*values, area / 40, area / 180]), np.full(len(area), _NOMINAL_CARNOT_FRACTION)
+    )
+
+
+def simulate_days(
+    model: ThermalModel, state: FloatArray, setpoints: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the (indoor temperatures, cooling), with shape (2, 24, rows), and the final state."""
+    outputs = np.empty((2, *setpoints.shape))
+    for hour in range(HOUR_COUNT):
+        state, outputs[1, hour] = model.advance_state(hour, state, setpoints[hour])
+        outputs[0, hour] = state[0]
+    return outputs, state
+
+
+class _Replay:
+    """Simulates a log with candidate models, all days at once.
+
+    A day starts from the state in which the day before ended in the previous simulation, so that the days
+    join up as the fit converges. A building's first day starts from its own end, and has a warm-up.
+    """
+
+    def __init__(self, nameplate: Nameplate, log: BuildingLog, variant_count: int) -> None:
+        self._building_count, row_count = len(nameplate.floor_area), log.setpoints.shape[1]
+        day_count = row_count // self._building_count
+        rows = np.tile(np.arange(row_count), variant_count)
+        self._building_indexes = rows // day_count
+        self._is_first_day = rows % day_count == 0
+        self._previous_rows = rows - ~self._is_first_day
+        self._nameplate, self._log = select_rows(nameplate, self._building_indexes), select_rows(log, rows)
+        self._measurements = np.array([self._log.indoor_temperatures, self._log.cooling])
+        self._start_state = np.array([self._nameplate.preferred_temperature + 1.5] * 2)
+
+    def compute_errors(self, models: FittedModels, offsets: FloatArray) -> FloatArray:
+        """Return measured minus simulated values, in standard deviations, for each column of `offsets`.
+
+        The shape is (variants, buildings, 2, hours). `offsets` are added to `models.log_parameters`.
+        """
+        variant_count = offsets.shape[1]
+        models = select_rows(models, self._building_indexes)
+        models.log_parameters[:] += offsets.repeat(len(self._building_indexes) // variant_count, axis=1)
+        model = create_thermal_model(models.create_parameters(self._nameplate), self._log.days)
+        errors, final_state = simulate_days(model, self._start_state, self._log.setpoints)
+        self._start_state = final_state[:, self._previous_rows]
+        np.subtract(self._measurements, errors, out=errors)
+        errors[0] /= TEMPERATURE_STD
+        errors[1] /= LOAD_RATIO_STD * self._nameplate.cooling_capacity
+        errors[:, :_WARM_UP_HOURS, self._is_first_day] = np.nan
+        by_day = errors.reshape(2, HOUR_COUNT, variant_count, self._building_count, -1)
+        return by_day.transpose(2, 3, 0, 4, 1).reshape(variant_count, self._building_count, 2, -1)
+
+
+def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
+    """Match the metered energy. The nominal value has the weight of an hour at full load."""
+    building_count = len(nameplate.floor_area)
+    daily = select_rows(nameplate, np.arange(building_count).repeat(log.power.shape[1] // building_count))
+    model = create_thermal_model(create_nameplate_models(daily).create_parameters(daily), log.days)
+    powers = np.array([log.cooling / model.coefficient_of_performance, log.power])
+    powers[:, np.isnan(powers).any(axis=0)] = 0
+    hourly_powers = np.ascontiguousarray(powers.swapaxes(1, 2)).reshape(2, building_count, -1)
+    nominal, metered = hourly_powers.sum(axis=2) + nameplate.cooling_capacity / 3
+    fractions: FloatArray = _NOMINAL_CARNOT_FRACTION * nominal / metered
+    return fractions
+
+
+def fit_models(nameplate: Nameplate, log: BuildingLog) -> tuple[FittedModels, FloatArray]:
+    """Return each building's most probable model, by Gauss-Newton steps from its nameplate, and its errors.
+
+    The errors of temperature and cooling are in standard deviations, with shape (buildings, 2, hours).
+    """
+    prior = create_nameplate_models(nameplate)
+    size = len(prior.log_parameters)
+    models = FittedModels(prior.log_parameters.copy(), _fit_carnot_fraction(nameplate, log))
+    replay, offsets = _Replay(nameplate, log, size + 1), _DIFFERENCE_STEP * np.eye(size, size + 1, 1)
+    for _ in range(_ITERATION_COUNT):
+        errors = replay.compute_errors(models, offsets)
+        innovations = errors[..., 1:] - _RESIDUAL_CORRELATION * errors[..., :-1]
+        innovations[np.isnan(innovations)] = 0
+        innovations = innovations.reshape(*errors.shape[:2], -1).swapaxes(0, 1)
+        innovations *= (_OUTLIER_RESIDUAL / np.maximum(np.abs(innovations[:, :1]), _OUTLIER_RESIDUAL)) ** 0.5
+        residuals = innovations[:, :1]
+        jacobian = (residuals - innovations[:, 1:]) / _DIFFERENCE_STEP
+        hessian = jacobian @ jacobian.swapaxes(1, 2) + np.eye(size) / PRIOR_STD**2
+        prior_gradient = (prior.log_parameters - models.log_parameters).T[..., None] / PRIOR_STD**2
+        steps = np.linalg.solve(hessian, jacobian @ residuals.swapaxes(1, 2) + prior_gradient)[..., 0].T
+        models.log_parameters[:] += steps * _MAX_STEP / np.maximum(np.abs(steps).max(axis=0), _MAX_STEP)
+    return models, errors[0]

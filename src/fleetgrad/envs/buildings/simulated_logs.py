@@ -1,0 +1,97 @@
+"""The noisy logs of simulated controllers, and the models that they fit to them."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
+from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, LOG_STREAM
+from fleetgrad.envs.buildings.fitting import BuildingLog, FittedModels, fit_models, select_rows, simulate_days
+from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem
+from fleetgrad.envs.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
+
+LOG_DAY_COUNT = 7
+_FIRST_LOG_SEED = 2**40
+"""Above the seeds of training and evaluation episodes."""
+_MEMBERS_PER_FIT = 32
+_MAX_CACHED_COUNT = 200_000
+
+# Standard deviations of the measurement errors.
+_TEMPERATURE_NOISE = 0.3  # K
+_COOLING_NOISE, _COOLING_BIAS, _POWER_NOISE = 0.1, 0.1, 0.05
+_UNMEASURED_GAIN = 0.5
+"""Relative to the occupied gain. It is an autoregression with this correlation:"""
+_GAIN_CORRELATION = 0.7
+_OVERRIDE_PROBABILITY = _GAP_PROBABILITY = 0.3
+"""Per day. An override holds a setpoint within 3 K of the preferred one; either lasts 1 to 7 hours."""
+
+
+def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
+    """Return what the controllers record under the tuned schedule. A member's rows are consecutive days."""
+    day_count = problem.initial_state.shape[1] // len(member_keys)
+    day_indexes = np.tile(np.arange(day_count), len(member_keys))
+    draws = draw_uniform(
+        derive_keys(member_keys.repeat(day_count), day_indexes), 7 + 4 * HOUR_COUNT, LOG_STREAM
+    )
+    gain_noise, temperature_noise, cooling_noise, power_noise = 3**0.5 * draws[7:].reshape(4, HOUR_COUNT, -1)
+    is_overridden, is_missing = (
+        (chance < 2 * probability - 1) & (np.abs(HOURS - 12 - 12 * middle) < 2 + 1.5 * length)
+        for probability, (chance, middle, length) in (
+            (_OVERRIDE_PROBABILITY, draws[:3]),
+            (_GAP_PROBABILITY, draws[3:6]),
+        )
+    )
+    offsets = np.where(is_overridden, 3 * draws[6], SETPOINT_RANGE * plan_tuned_precooling(problem.days))
+    setpoints = problem.buildings.nameplate.preferred_temperature + offsets
+
+    for hour in range(1, HOUR_COUNT):
+        gain_noise[hour] *= (1 - _GAIN_CORRELATION**2) ** 0.5
+        gain_noise[hour] += _GAIN_CORRELATION * gain_noise[hour - 1]
+    gains = _UNMEASURED_GAIN * problem.buildings.occupied_gain * gain_noise
+    model = problem.model
+    model = replace(model, forcing=model.forcing + model.cooling_response * gains[:, None])
+    state = problem.initial_state
+    for _ in range(day_count):  # pass n makes day n exact
+        (temperatures, cooling), final_state = simulate_days(model, state, setpoints)
+        state = np.where(day_indexes == 0, problem.initial_state, np.roll(final_state, 1, axis=1))
+
+    cooling_bias = 3**0.5 * _COOLING_BIAS * draw_uniform(member_keys, 1, LOG_STREAM).repeat(day_count)
+    measurements = [
+        temperatures + _TEMPERATURE_NOISE * temperature_noise,
+        cooling * (1 + cooling_bias) * (1 + _COOLING_NOISE * cooling_noise),
+        cooling / model.coefficient_of_performance * (1 + _POWER_NOISE * power_noise),
+    ]
+    days = problem.days
+    known_days = replace(days, weather=days.weather._replace(irradiance=days.forecast.irradiance))
+    return BuildingLog(known_days, setpoints, *np.where(is_missing, np.nan, measurements))
+
+
+class FittedModelCache:
+    """Fits each member's model on first use. The result does not depend on the other members of a call."""
+
+    def __init__(self, create_problem: Callable[[IntArray, IntArray], ControlProblem], seed: int) -> None:
+        self._create_problem, self._seed = create_problem, seed
+        self._values: dict[int, FloatArray] = {}
+
+    def replace_buildings(self, problem: ControlProblem, member_indexes: IntArray) -> ControlProblem:
+        """Return `problem` with the fitted model of each row's member in place of the true building."""
+        if len(self._values) > _MAX_CACHED_COUNT:
+            self._values = {}
+        cache, members = self._values, member_indexes.tolist()
+        missing = [member for member in dict.fromkeys(members) if member not in cache]
+        for start in range(0, len(missing), _MEMBERS_PER_FIT):
+            chunk = missing[start : start + _MEMBERS_PER_FIT]
+            cache.update(zip(chunk, np.vstack(self.fit_members(np.array(chunk))).T, strict=True))
+        values = np.stack([cache[member] for member in members], axis=1)
+        buildings = FittedModels(values[:-1], values[-1]).create_parameters(problem.buildings.nameplate)
+        return ControlProblem(buildings, problem.days, problem.initial_state, problem.reward)
+
+    def fit_members(self, member_indexes: IntArray, day_count: int = LOG_DAY_COUNT) -> FittedModels:
+        seeds = np.tile(_FIRST_LOG_SEED + np.arange(day_count), len(member_indexes))
+        problem = self._create_problem(member_indexes.repeat(day_count), seeds)
+        log = simulate_log(problem, derive_member_keys(self._seed, "fleet", member_indexes))
+        return fit_models(select_rows(problem.buildings.nameplate, np.arange(0, len(seeds), day_count)), log)[
+            0
+        ]
