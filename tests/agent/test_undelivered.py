@@ -95,6 +95,21 @@ def test_shared_transport_reports_every_request_to_a_closed_port(closed_replica,
     assert uvloop.run(collect_failures()) == set(map(Undelivered, REQUESTS))
 
 
+def test_shared_transport_keeps_reading_a_socket_after_its_icmp_errors(closed_replica):
+    """An error that reached libuv's own socket handle crashed the process."""
+
+    async def send_requests():
+        failures = asyncio.Queue()
+        async with open_shared_transport("udp", [closed_replica], 1) as shared, asyncio.timeout(30):
+            shared.send("device", Transmission(0, REQUESTS[0]), failures.put_nowait)
+            (udp_socket,) = (s for transport in shared._transports for s in transport._sockets.values())
+            for _ in range(4):
+                assert await failures.get() == Undelivered(REQUESTS[0])
+                udp_socket.sendto(REQUESTS[0], (closed_replica.host, closed_replica.udp_port))
+
+    uvloop.run(send_requests())
+
+
 def test_retry_after_a_closed_port_takes_one_more_round_trip():
     world = World(SMALL_SPEC)
     controller = Controller(world, delay_seconds=0.01, jitter=0)

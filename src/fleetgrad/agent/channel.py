@@ -24,6 +24,7 @@ from fleetgrad.protocol.envelope import (
 from fleetgrad.protocol.messages import (
     EMPTY_COOKIE,
     MAX_DATAGRAM_SIZE,
+    Fetch,
     Refusal,
     RefusalReason,
     Reply,
@@ -179,10 +180,24 @@ class Channel:
         sent = self._sent.get(read_own_nonce(datagram))
         if sent is None:
             return None
-        self.meter.record_bytes(len(datagram) + 2 * self._overhead.per_datagram + _ICMP_HEADER_SIZE, now)
+        self.meter.record_bytes(get_icmp_error_size(datagram, self._overhead), now)
         if sent.timeout_time == math.inf:
             return None
         self._record_timeout(sent, now)
+        return sent
+
+    def find_awaited_fetch(self, fetch: Fetch) -> SentRequest | None:
+        awaited = (sent for sent in self._sent.values() if sent.timeout_time < math.inf)
+        return next((sent for sent in awaited if sent.request.fetch is fetch), None)
+
+    def expire_hedged_fetch(self, hedge: SentRequest, now: float) -> SentRequest | None:
+        """End the timeout of the fetch that the answered `hedge` repeats. Return it if it was awaited."""
+        sent = hedge.request.fetch and self.find_awaited_fetch(hedge.request.fetch)
+        if not sent:
+            return None
+        self._record_timeout(sent, now)
+        self.link.record_round_trip(now - hedge.sent_time)
+        self.link.record_success(hedge.replica_index, now)
         return sent
 
     def expire_requests(self, now: float) -> None:
@@ -245,6 +260,10 @@ class Channel:
         if document["round_trip_seconds"] is not None:
             self.link.record_round_trip(document["round_trip_seconds"])
         self.meter.restore(document["meter"], now, now + MAX_ROUND_TRIP_SECONDS)
+
+
+def get_icmp_error_size(datagram: bytes, overhead: Overhead) -> int:
+    return len(datagram) + 2 * overhead.per_datagram + _ICMP_HEADER_SIZE
 
 
 def list_sent_parts(request: Request, reply: Reply | Refusal) -> range:

@@ -120,6 +120,8 @@ class Agent:
             return
         sent, reply = received
         self._listener.record_reply(self.identity.name, sent.request, reply, now)
+        if sent.is_hedge and sent.request.fetch is not None:
+            self._follow_hedge(sent, reply, now)
         if isinstance(reply, Refusal):
             if sent.is_hedge:
                 return
@@ -143,6 +145,14 @@ class Agent:
         """Take a request that the network could not deliver, and retry it without waiting for its timeout."""
         if sent := self._channel.expire_undelivered(datagram, now):
             self._retry_request(sent, now)
+
+    def _follow_hedge(self, hedge: SentRequest, reply: Reply | Refusal, now: float) -> None:
+        """Move to the replica of a hedged fetch, if it answers first and can serve."""
+        needs_cookie = isinstance(reply, Refusal) and reply.reason == RefusalReason.ADDRESS_UNVALIDATED
+        if needs_cookie or isinstance(reply, Reply):
+            original = self._channel.expire_hedged_fetch(hedge, now)
+            if original and needs_cookie:
+                self._retry_request(original, now)
 
     def _retry_request(self, sent: SentRequest, now: float) -> None:
         is_fetch = sent.request.fetch is not None

@@ -3,7 +3,7 @@
 import math
 
 from fleetgrad.agent.channel import SentRequest, list_sent_parts
-from fleetgrad.agent.link import Link
+from fleetgrad.agent.link import HEDGE_DELAY_SECONDS, Link
 from fleetgrad.agent.planner import SlotPlanner
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
@@ -27,17 +27,22 @@ class Fetcher:
         """When to ask for the latest policy outside the plan: at the start, after a failure, and hourly."""
         self._download_resume_time = -math.inf
         self._last_refetch_time = -math.inf
+        self._hedge_time = math.inf
+        self._hedged_fetch: tuple[Fetch, Policy | Download] | None = None
         self._early_replies: list[tuple[SentRequest, Reply]] = []
         """Replies that arrived before the end of the download that is their base."""
 
     @property
     def next_send_time(self) -> float:
-        send_time = min(self._refetch_time, self._planner.next_fetch.due_time)
+        send_time = min(self._refetch_time, self._planner.next_fetch.due_time, self._hedge_time)
         if download := self._sync.download:
             return min(send_time, max(download.next_retry_time, self._download_resume_time))
         return send_time
 
     def send_due_requests(self, now: float) -> None:
+        if self._hedged_fetch and self._hedge_time <= now:
+            self._sender.hedge_fetch(*self._hedged_fetch, now)
+            self._hedged_fetch, self._hedge_time = None, math.inf
         is_planned = self._planner.next_fetch.due_time <= now
         if is_planned:
             self._planner.complete_fetch(now)
@@ -95,9 +100,14 @@ class Fetcher:
             base, base_version = download, download.target_version
         if is_planned and self._sender.is_over_pace(now):
             return  # a gradient of an older policy is worth more than none at the end of the hour
-        if not self._sender.send_fetch(Fetch(base_version, part_count=part_count), base, now):
+        fetch = Fetch(base_version, part_count=part_count)
+        if not self._sender.send_fetch(fetch, base, now):
             self._refetch_time = now + BUDGET_RETRY_SECONDS
-        elif planner.schedule is None or self._link.timeout_seconds < planner.window_seconds / 4:
+            return
+        # Other fetches come in storms, such as after an outage, whose load a hedge would double.
+        if is_planned and self._link.may_be_fast:
+            self._hedged_fetch, self._hedge_time = (fetch, base), now + HEDGE_DELAY_SECONDS
+        if planner.schedule is None or self._link.timeout_seconds < planner.window_seconds / 4:
             # Once the link is known to be slow, more probes would only bring the same parts again.
             interval_seconds = max(_MAX_PROBE_INTERVAL_SECONDS, (self._link.round_trip_seconds or 0.0) / 2)
             self._refetch_time = now + min(self._link.timeout_seconds, interval_seconds)

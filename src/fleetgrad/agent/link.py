@@ -9,6 +9,10 @@ _INITIAL_TIMEOUT_SECONDS = 4.0
 _TIMEOUT_MARGIN_SECONDS = 1.5
 _FIRST_RETRY_SPREAD_SECONDS = 8.0
 _MAX_BACKOFF_SECONDS = 240.0
+HEDGE_DELAY_SECONDS = 0.5
+"""On a fast link, an unanswered fetch then goes to a second replica (journal/silent-failover.md)."""
+_MAX_QUEUEING_SECONDS = 15.0
+"""What a reconnection storm can add to a sample."""
 _FAILURE_COUNT_FOR_OUTAGE = 3
 _PROVISIONAL_SAMPLE_COUNT = 3
 """The first samples may include the queues of a reconnection storm. A much lower one replaces them."""
@@ -26,6 +30,7 @@ class Link:
         """A step that visits every replica before it repeats one."""
         self._rng = rng
         self._failure_count = self._sample_count = 0
+        self._recent_samples: tuple[float, ...] = ()
 
     @property
     def has_outage(self) -> bool:
@@ -35,6 +40,13 @@ class Link:
     @property
     def has_other_replica(self) -> bool:
         return self._replica_count > 1
+
+    @property
+    def may_be_fast(self) -> bool:
+        """True if a reply can be expected within `HEDGE_DELAY_SECONDS`. Queues only lengthen a sample."""
+        is_provisional = self._sample_count <= _PROVISIONAL_SAMPLE_COUNT
+        max_seconds = _MAX_QUEUEING_SECONDS if is_provisional else 0.7 * HEDGE_DELAY_SECONDS
+        return not self._failure_count and min(self._recent_samples, default=math.inf) < max_seconds
 
     @property
     def timeout_seconds(self) -> float:
@@ -47,6 +59,7 @@ class Link:
         """Smooth as TCP does. Every request has its own nonce, so late replies are valid samples."""
         is_provisional = self._sample_count <= _PROVISIONAL_SAMPLE_COUNT
         self._sample_count += 1
+        self._recent_samples = (*self._recent_samples[-_PROVISIONAL_SAMPLE_COUNT:], seconds)
         if self.round_trip_seconds is None or (is_provisional and seconds < self.round_trip_seconds / 4):
             self.round_trip_seconds, self.deviation_seconds = seconds, seconds / 12
             return

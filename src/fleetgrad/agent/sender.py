@@ -81,6 +81,12 @@ class Sender:
             self._outbox.postpone_queries(queries, now + self._channel.link.timeout_seconds)
         return is_sent
 
+    def hedge_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> None:
+        """Send `fetch` to the next replica too, if it is still unanswered."""
+        if self._channel.link.has_other_replica and self._channel.find_awaited_fetch(fetch):
+            request = Request(self._identity.spec.fingerprint, 0, fetch=fetch)
+            self._send_request(request, base, _PACING_SHARE, now, is_hedge=True)
+
     def _send_request(
         self,
         request: Request,

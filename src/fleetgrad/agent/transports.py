@@ -4,13 +4,13 @@ import contextlib
 import http.client
 import logging
 import queue
-import select
+import selectors
 import socket
 import threading
 import time
 from collections import deque
 from collections.abc import Sequence
-from typing import Any, NamedTuple, Protocol
+from typing import Protocol
 
 from fleetgrad.agent.channel import (
     HTTP_IPV4_OVERHEAD,
@@ -19,14 +19,17 @@ from fleetgrad.agent.channel import (
     UDP_IPV6_OVERHEAD,
     Overhead,
     Transmission,
+    get_icmp_error_size,
 )
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
+from fleetgrad.agent.route import Endpoint, Route
 from fleetgrad.agent.undelivered import Undelivered, open_udp_socket, read_undelivered
 from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
+from fleetgrad.protocol.envelope import read_own_nonce, read_request_nonce
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
 
-_ADDRESS_LIFETIME_SECONDS = 3600.0
+_MAX_READ_COUNT = 64
 _FIRST_RETRANSMISSION_SECONDS = 6.0
 _RETRANSMITTED_HEADER_SIZE = 240
 _MAX_RESPONSE_SIZE = MAX_PARTS_PER_REQUEST * (2 + MAX_DATAGRAM_SIZE)
@@ -36,6 +39,10 @@ logger = logging.getLogger(__name__)
 
 class Transport(Protocol):
     overhead: Overhead
+
+    @property
+    def has_reply(self) -> bool:
+        """True if `receive_reply` has a result without reading from the network."""
 
     def send_request(self, transmission: Transmission) -> None:
         """Start the exchange, without waiting for its replies."""
@@ -53,62 +60,80 @@ def _may_use_ipv6(replicas: Sequence[ReplicaAddress]) -> bool:
     return not all(replica.host.replace(".", "").isdecimal() for replica in replicas)
 
 
-class _Endpoint(NamedTuple):
-    family: socket.AddressFamily
-    address: tuple[Any, ...]
-    expiry_time: float
-
-
 class UdpTransport:
     """The sockets are not connected, so they keep working when the modem gets another address."""
 
-    def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
+    def __init__(self, replicas: Sequence[ReplicaAddress], buffer_bytes: int | None = None) -> None:
+        """`buffer_bytes` replaces the system's size of the sockets' buffers."""
         self.overhead = UDP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else UDP_IPV4_OVERHEAD
-        self._replicas = replicas
-        self._endpoints: dict[int, _Endpoint] = {}
-        self._sockets: dict[tuple[int, socket.AddressFamily], socket.socket] = {}
-        self._undelivered: deque[Undelivered] = deque()
+        self.selector = selectors.DefaultSelector()
+        self._buffer_bytes = buffer_bytes
+        self._routes = [Route(replica.host, replica.udp_port) for replica in replicas]
+        self._sockets: dict[tuple[Route, socket.AddressFamily], socket.socket] = {}
+        self._replies: deque[bytes | Undelivered] = deque()
+        self._duplicate_bytes = 0
+
+    @property
+    def has_reply(self) -> bool:
+        return bool(self._replies)
 
     def send_request(self, transmission: Transmission) -> None:
-        replica_index, datagram = transmission
-        try:
-            family, address, _ = self._resolve_endpoint(replica_index)
-            if (replica_index, family) not in self._sockets:
-                self._sockets[replica_index, family] = open_udp_socket(family)
-            udp_socket = self._sockets[replica_index, family]
-            self._undelivered += read_undelivered(udp_socket)  # a queued error would fail this send
-            udp_socket.sendto(datagram, address)
-        except OSError as error:
-            logger.info("cannot send to %s: %s", self._replicas[replica_index], error)
+        route, datagram = self._routes[transmission.replica_index], transmission.datagram
+        sent_count = 0
+        for family, address in _choose_endpoints(route, datagram):
+            try:
+                udp_socket = self._get_socket(route, family)
+                self._read_errors(route, udp_socket)  # a queued error would fail this send
+                udp_socket.sendto(datagram, address)
+                sent_count += 1
+            except OSError as error:
+                route.record_undelivered(read_own_nonce(datagram))
+                logger.info("cannot send to address=%s: %s", address, error)
+        if sent_count > 1:
+            self._duplicate_bytes += len(datagram) + self.overhead.per_datagram
 
     def receive_reply(self, timeout_seconds: float) -> bytes | Undelivered | None:
-        if self._undelivered:
-            return self._undelivered.popleft()
-        for udp_socket in select.select(list(self._sockets.values()), [], [], timeout_seconds)[0]:
-            self._undelivered += read_undelivered(udp_socket)
+        if not self._replies:
+            self.read_sockets(timeout_seconds)
+        return self._replies.popleft() if self._replies else None
+
+    def read_sockets(self, timeout_seconds: float) -> None:
+        """Wait until a socket is readable, and keep what has arrived for `receive_reply`."""
+        for key, _ in self.selector.select(timeout_seconds):
+            route, udp_socket = key.data
+            self._read_errors(route, udp_socket)
             with contextlib.suppress(OSError):
-                datagram, address = udp_socket.recvfrom(MAX_DATAGRAM_SIZE)
-                # Datagrams from other hosts must not use up the agent's budget.
-                if any(address[:2] == endpoint.address[:2] for endpoint in self._endpoints.values()):
-                    return datagram
-        return self._undelivered.popleft() if self._undelivered else None
+                for _ in range(_MAX_READ_COUNT):
+                    datagram, address = udp_socket.recvfrom(MAX_DATAGRAM_SIZE)
+                    # Datagrams from other hosts must not use up the agent's budget.
+                    if route.record_reply(read_request_nonce(datagram), address):
+                        self._replies.append(datagram)
 
     def take_retransmitted_bytes(self) -> int:
-        return 0
+        byte_count, self._duplicate_bytes = self._duplicate_bytes, 0
+        return byte_count
 
     def close(self) -> None:
+        self.selector.close()
         for udp_socket in self._sockets.values():
             udp_socket.close()
 
-    def _resolve_endpoint(self, replica_index: int) -> _Endpoint:
-        endpoint, replica = self._endpoints.get(replica_index), self._replicas[replica_index]
-        if endpoint is None or endpoint.expiry_time < time.monotonic():
-            family, *_, address = socket.getaddrinfo(replica.host, replica.udp_port, type=socket.SOCK_DGRAM)[
-                0
-            ]
-            endpoint = _Endpoint(family, address, time.monotonic() + _ADDRESS_LIFETIME_SECONDS)
-            self._endpoints[replica_index] = endpoint
-        return endpoint
+    def _get_socket(self, route: Route, family: socket.AddressFamily) -> socket.socket:
+        udp_socket = self._sockets.get((route, family))
+        if udp_socket is None:
+            udp_socket = self._sockets[route, family] = open_udp_socket(family)
+            self.selector.register(udp_socket, selectors.EVENT_READ, (route, udp_socket))
+            if self._buffer_bytes is not None:
+                for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
+                    udp_socket.setsockopt(socket.SOL_SOCKET, option, self._buffer_bytes)
+        return udp_socket
+
+    def _read_errors(self, route: Route, udp_socket: socket.socket) -> None:
+        for undelivered in read_undelivered(udp_socket):
+            if route.record_undelivered(read_own_nonce(undelivered.datagram)):
+                self._replies.append(undelivered)
+            else:
+                self._duplicate_bytes += get_icmp_error_size(undelivered.datagram, self.overhead)
 
 
 class HttpTransport:
@@ -117,11 +142,21 @@ class HttpTransport:
     def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
         self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
         self._replicas = replicas
+        self._routes = [Route(replica.host, replica.http_port) for replica in replicas]
         self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
 
+    @property
+    def has_reply(self) -> bool:
+        return not self._replies.empty()
+
     def send_request(self, transmission: Transmission) -> None:
-        threading.Thread(target=self._run_exchange, args=transmission, daemon=True).start()
+        replica_index, datagram = transmission
+        endpoints = _choose_endpoints(self._routes[replica_index], datagram)
+        for endpoint in endpoints:
+            threading.Thread(target=self._run_exchange, args=(*transmission, endpoint), daemon=True).start()
+        if len(endpoints) > 1:
+            self._retransmitted_sizes.put(len(datagram) + sum(self.overhead))
 
     def receive_reply(self, timeout_seconds: float) -> bytes | Undelivered | None:
         try:
@@ -135,14 +170,16 @@ class HttpTransport:
     def close(self) -> None:
         """Exchanges in flight end by themselves."""
 
-    def _run_exchange(self, replica_index: int, datagram: bytes) -> None:
-        replica, start_time, replies = self._replicas[replica_index], time.monotonic(), []
+    def _run_exchange(self, replica_index: int, datagram: bytes, endpoint: Endpoint) -> None:
+        route, nonce = self._routes[replica_index], read_own_nonce(datagram)
+        start_time, replies = time.monotonic(), []
         try:
-            replies = split_datagrams(_post_request(replica, datagram))
-        except ConnectionRefusedError:
-            self._replies.put(Undelivered(datagram))
+            replies = split_datagrams(_post_request(self._replicas[replica_index], endpoint, datagram))
+            route.record_reply(nonce, endpoint.address)
         except (OSError, http.client.HTTPException, DecodeError) as error:
-            logger.info("no reply from %s: %r", replica, error)
+            logger.info("no reply from address=%s: %r", endpoint.address, error)
+            if route.record_undelivered(nonce) and isinstance(error, ConnectionRefusedError):
+                self._replies.put(Undelivered(datagram))
         # TCP hides its retransmissions. Its timer doubles, so count one each time that the duration doubles.
         retransmission_count = int(
             (time.monotonic() - start_time) / _FIRST_RETRANSMISSION_SECONDS
@@ -153,12 +190,22 @@ class HttpTransport:
             self._replies.put(reply)
 
 
-def _post_request(replica: ReplicaAddress, datagram: bytes) -> bytes:
+def _choose_endpoints(route: Route, datagram: bytes) -> list[Endpoint]:
+    try:
+        return route.choose_endpoints(read_own_nonce(datagram))
+    except OSError as error:
+        logger.info("cannot resolve host=%s: %s", route.host, error)
+        return []
+
+
+def _post_request(replica: ReplicaAddress, endpoint: Endpoint, datagram: bytes) -> bytes:
     host = f"[{replica.host}]" if ":" in replica.host else replica.host
     # HTTPConnection would add a header, and send the body in a segment of its own.
     header = f"POST {EXCHANGE_PATH} HTTP/1.1\r\nHost: {host}:{replica.http_port}\r\n"
     header += f"Content-Length: {len(datagram)}\r\n\r\n"
-    with socket.create_connection((replica.host, replica.http_port), MAX_ROUND_TRIP_SECONDS) as connection:
+    with socket.socket(endpoint.family) as connection:
+        connection.settimeout(MAX_ROUND_TRIP_SECONDS)
+        connection.connect(endpoint.address)
         connection.sendall(header.encode() + datagram)
         with http.client.HTTPResponse(connection) as response:
             response.begin()

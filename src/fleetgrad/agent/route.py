@@ -1,0 +1,100 @@
+"""Choosing among the IPv4 and IPv6 addresses of one replica.
+
+A controller cannot tell which family works: its network may lose either one silently. So until an address
+has answered, and whenever it stops answering, each request goes to two addresses. The first reply decides.
+"""
+
+import math
+import socket
+import threading
+import time
+from collections import OrderedDict
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+_ADDRESS_LIFETIME_SECONDS = 3600.0
+_MIN_ADDRESS_LIFETIME_SECONDS = 300.0
+"""For a replica that does not answer, which may have moved."""
+_SILENCE_MARGIN_SECONDS = 3.0
+_MAX_RACE_COUNT = 64
+
+
+class Endpoint(NamedTuple):
+    family: socket.AddressFamily
+    address: tuple[Any, ...]
+
+
+@dataclass
+class _Race:
+    """One request that went to two addresses."""
+
+    start_time: float
+    has_undelivered_copy: bool = False
+    is_answered: bool = False
+
+
+class Route:
+    """Any thread may call its methods. A request is identified by its nonce."""
+
+    def __init__(self, host: str, port: int) -> None:
+        self.host, self._port = host, port
+        self._lock = threading.Lock()
+        self._endpoints: list[Endpoint] = []
+        """The preferred one, then the alternatives in the order in which they are tried."""
+        self._resolution_time = -math.inf
+        self._races: OrderedDict[bytes, _Race] = OrderedDict()
+        self._round_trip_seconds = 0.0
+        self._reply_deadline = -math.inf
+        """From this time on, the preferred address counts as silent."""
+
+    def choose_endpoints(self, nonce: bytes) -> list[Endpoint]:
+        """Return the one or two destinations of a request. Raises OSError if the host has never resolved."""
+        with self._lock:
+            now = time.monotonic()
+            is_silent = now >= self._reply_deadline
+            lifetime_seconds = _MIN_ADDRESS_LIFETIME_SECONDS if is_silent else _ADDRESS_LIFETIME_SECONDS
+            if now >= self._resolution_time + lifetime_seconds:
+                self._resolve_host()
+                self._resolution_time = now
+            deadline = now + 2 * self._round_trip_seconds + _SILENCE_MARGIN_SECONDS
+            self._reply_deadline = min(self._reply_deadline, deadline)
+            endpoints = self._endpoints[: 2 if is_silent else 1]
+            if len(endpoints) == 2:
+                self._endpoints.append(self._endpoints.pop(1))
+                self._races[nonce] = _Race(now)
+                if len(self._races) > _MAX_RACE_COUNT:
+                    self._races.popitem(last=False)
+            return endpoints
+
+    def record_reply(self, nonce: bytes, address: tuple[Any, ...]) -> bool:
+        """Return False if `address` is not one of the replica's."""
+        with self._lock:
+            if not any(endpoint.address[:2] == address[:2] for endpoint in self._endpoints):
+                return False
+            self._reply_deadline = math.inf
+            if (race := self._races.get(nonce)) and not race.is_answered:
+                race.is_answered = True
+                self._round_trip_seconds = time.monotonic() - race.start_time
+                self._endpoints.sort(key=lambda endpoint: endpoint.address[:2] != address[:2])
+            return True
+
+    def record_undelivered(self, nonce: bytes) -> bool:
+        """Return True unless another copy of the request may still be answered."""
+        with self._lock:
+            race = self._races.get(nonce)
+            if race is not None and not race.has_undelivered_copy:
+                race.has_undelivered_copy = True
+                return False
+            self._reply_deadline = -math.inf
+            return True
+
+    def _resolve_host(self) -> None:
+        try:
+            records = socket.getaddrinfo(self.host, self._port, type=socket.SOCK_DGRAM)
+        except OSError:
+            if not self._endpoints:
+                raise
+            return  # the known addresses probably outlast an outage of DNS
+        endpoints = list(dict.fromkeys(Endpoint(family, address) for family, *_, address in records))
+        preferred = next((known for known in self._endpoints[:1] if known in endpoints), endpoints[0])
+        self._endpoints = sorted(endpoints, key=lambda e: (e != preferred, e.family == preferred.family))
