@@ -33,7 +33,7 @@ def wait_for_next_exchange(controller):
     """Run until the reply to a request that leaves from now on."""
     world, request_count = controller.world, len(controller.requests)
     world.run_until(lambda: len(controller.requests) > request_count, 2 * HOUR, 0.1)
-    world.run_for(2 * controller.delay_seconds + 0.01)
+    world.run_for(2 * controller.delay_seconds * (1 + controller.jitter) + 0.01)
 
 
 @pytest.mark.parametrize("restarts_gateways", [False, True])
