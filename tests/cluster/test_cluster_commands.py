@@ -104,6 +104,14 @@ def test_up_refuses_what_it_would_otherwise_ignore(layout, arguments, message):
         invoke_command(layout.directory, "up", *arguments)
 
 
+def test_init_writes_the_election_timeout_of_every_replica(tmp_path):
+    invoke_command(
+        tmp_path / "cluster", "init", "--hosts", "a.test,b.test,c.test", "--election-timeout-ms", "800"
+    )
+    paths = (tmp_path / "cluster").glob("*/replica.toml")
+    assert [load_replica_config(path).election_timeout_ms for path in paths] == [800] * 3
+
+
 def test_move_rewrites_every_file_and_keeps_settings(layout):
     path = layout.get_replica_config_path("replica-0")
     path.write_text(path.read_text().replace("election_timeout_ms = 500", "election_timeout_ms = 900"))

@@ -155,6 +155,18 @@ def test_leadership_moves_away_from_a_replica_that_cannot_commit(cluster, proces
     cluster.assert_recovered()
 
 
+def test_candidate_suspects_a_stopped_leader_until_it_takes_over(cluster):
+    first, second, _ = cluster.configs.values()
+    with contextlib.ExitStack() as stack:
+        with LearnerElection(first) as leader:
+            wait_until(lambda: leader.is_leader)
+            candidate = stack.enter_context(LearnerElection(second))
+            wait_until(lambda: candidate.leader_name == first.name)
+        expected_urls = [first.address.format_url(port) for port in first.address.gateway_ports]
+        assert wait_until(candidate.list_suspected_gateway_urls) == expected_urls
+        wait_until(lambda: candidate.is_leader and not candidate.is_leader_suspected)
+
+
 def test_administrator_cannot_reach_internal_ports(cluster):
     config = cluster.configs[cluster.names[0]]
     address = config.address

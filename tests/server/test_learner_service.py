@@ -46,7 +46,9 @@ class Replica:
             client.submit(client.create_submission())
         self.log = MemoryLog(self.coordinator.archive)
         self.learner = CountingLearner()
-        self.election = SimpleNamespace(is_leader=True)
+        self.election = SimpleNamespace(
+            is_leader=True, is_leader_suspected=False, list_suspected_gateway_urls=list
+        )
         self.late_count = 0
         """How many of the candidates come from a gateway that answers late."""
         self._follower = ArchiveFollower(path)
@@ -55,7 +57,7 @@ class Replica:
             self._follower, self.log, self, self.mirror, StepWorker(path, self.learner)
         )
 
-    async def collect_candidates(self, state):
+    async def collect_candidates(self, state, suspected_urls):
         return self.coordinator.list_candidates()[self.late_count :]
 
     async def collect_late_candidates(self, timeout_seconds):
@@ -109,6 +111,11 @@ def test_pause_that_wins_the_index_discards_the_step(replica):
 def test_round_of_another_learner_discards_the_step(replica):
     replica.log.interruptions.append(replica.coordinator.close_round)
     assert [body.row_count for body in replica.close_rounds(2)[:2]] == [5, 0]
+
+
+def test_standby_commits_a_due_round_while_it_suspects_the_leader(replica):
+    replica.election.is_leader, replica.election.is_leader_suspected = False, True
+    assert replica.close_rounds()[0].step.version == 1
 
 
 def test_ambiguous_append_commits_once(replica):

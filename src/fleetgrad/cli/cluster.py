@@ -17,6 +17,7 @@ from fleetgrad.cli.admin_options import (
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import (
+    DEFAULT_ELECTION_TIMEOUT_MS,
     ClusterLayout,
     ReplicaAddress,
     load_administrator_config,
@@ -65,16 +66,18 @@ def initialize_cluster(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     scenario: ScenarioOption = None,
     overrides: OverridesOption = None,
+    election_timeout_ms: Annotated[
+        int, typer.Option(min=100, max=50_000, help="etcd's. At least five round trips between replicas.")
+    ] = DEFAULT_ELECTION_TIMEOUT_MS,
     as_json: JsonOption = False,
 ) -> None:
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
     from fleetgrad.config.scenario import load_scenario
     from fleetgrad.server.cluster.creation import create_cluster
 
-    print_result(
-        _describe_cluster(create_cluster(directory, load_scenario(scenario, overrides or ()).job, addresses)),
-        as_json,
-    )
+    job = load_scenario(scenario, overrides or ()).job
+    layout = create_cluster(directory, job, addresses, election_timeout_ms=election_timeout_ms)
+    print_result(_describe_cluster(layout), as_json)
 
 
 @application.command("up")

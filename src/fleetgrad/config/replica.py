@@ -10,6 +10,7 @@ from fleetgrad.errors import InputError
 
 REPLICA_COUNTS = (3, 5)
 MAX_GATEWAY_WORKER_COUNT = 32
+DEFAULT_ELECTION_TIMEOUT_MS = 500
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -49,8 +50,8 @@ class ReplicaConfig(Section, frozen=True):
     replicas: tuple[ReplicaAddress, ...]
     data_directory: str = "data"
     credentials_directory: str = "credentials"
-    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = 500
-    """etcd's election timeout. It must be at least ten round trips between replicas."""
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = DEFAULT_ELECTION_TIMEOUT_MS
+    """etcd's election timeout. It must be at least five round trips between replicas."""
     retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
     """The number of entries that stay in etcd after a majority of archives have synced them."""
     format_version: Literal[1] = 1

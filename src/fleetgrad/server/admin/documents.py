@@ -35,6 +35,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     pending_agent_count: int
     release: str = ""
     """Empty if it is unknown, as for an unreachable replica."""
+    disk_sync_seconds: float | None = None
+    """How long its disk takes to sync a write."""
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):

@@ -13,6 +13,7 @@ from fleetgrad.server.admin.device_queries import count_devices
 from fleetgrad.server.admin.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.cluster.connections import create_local_etcd_client, fetch_document
+from fleetgrad.server.cluster.disk_probe import describe_slow_disk
 from fleetgrad.server.cluster.election import read_leader_name
 from fleetgrad.server.cluster.reports import REPORT_PATH, ReplicaReport, ReplicaState
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
@@ -52,6 +53,10 @@ class StatusCollector:
             *(fetch_document(self._session, url, GatewayStatus, PROBE_TIMEOUT_SECONDS) for url in urls)
         )
 
+    async def fetch_report(self, replica: ReplicaAddress) -> ReplicaReport | None:
+        url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
+        return await fetch_document(self._session, url, ReplicaReport, PROBE_TIMEOUT_SECONDS)
+
     async def fetch_leader_name(self) -> str | None:
         with contextlib.suppress(EtcdError):
             return await read_leader_name(create_local_etcd_client(self._config, self._session))
@@ -60,11 +65,7 @@ class StatusCollector:
     async def _fetch_replica_status(
         self, replica: ReplicaAddress, head_index: int
     ) -> documents.ReplicaStatus:
-        report_url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
-        report, workers = await asyncio.gather(
-            fetch_document(self._session, report_url, ReplicaReport, PROBE_TIMEOUT_SECONDS),
-            self.fetch_workers(replica),
-        )
+        report, workers = await asyncio.gather(self.fetch_report(replica), self.fetch_workers(replica))
         is_recovering = report is not None and report.state is not ReplicaState.READY
         archive = report.archive if report else None
         job_problem, state = report.job_problem if report else "", summarize_workers(workers)
@@ -73,10 +74,18 @@ class StatusCollector:
         return documents.ReplicaStatus(
             name=replica.name,
             state=report.state.value if report and is_recovering else state,
-            detail=(report.detail or job_problem or report.process_problem) if report else "",
+            detail=(
+                report.detail
+                or job_problem
+                or report.process_problem
+                or describe_slow_disk(report.disk_sync_seconds)
+            )
+            if report
+            else "",
             lag_entries=max(head_index - archive.head_index, 0) if archive else None,
             pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
             release=(report.release or documents.UNREPORTED_RELEASE) if report else "",
+            disk_sync_seconds=report.disk_sync_seconds if report else None,
         )
 
     async def collect_status(self, state: State, has_quorum: bool) -> documents.ClusterStatus:

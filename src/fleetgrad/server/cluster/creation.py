@@ -14,6 +14,7 @@ from nacl.public import PrivateKey
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.files import convert_table, read_toml
 from fleetgrad.config.replica import (
+    DEFAULT_ELECTION_TIMEOUT_MS,
     AdministratorConfig,
     AgentEndpoint,
     ClusterLayout,
@@ -48,6 +49,7 @@ def create_cluster(
     source: JobConfig | Path,
     addresses: Sequence[ReplicaAddress],
     server_private_key: bytes | None = None,
+    election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
 ) -> ClusterLayout:
     """Write a cluster's credentials, configuration and initial archives. On an error, nothing is written.
 
@@ -65,7 +67,12 @@ def create_cluster(
             staging = ClusterLayout(Path(temporary) / "cluster")
             server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
             create_credentials(staging, addresses, bytes(server_key))
-            _write_configs(staging, addresses, bytes(server_key.public_key).hex())
+            _write_configs(
+                staging,
+                addresses,
+                bytes(server_key.public_key).hex(),
+                election_timeout_ms=election_timeout_ms,
+            )
             _write_archives(staging, addresses, source)
             staging.directory.rename(directory)
         sync_path(directory.parent)
@@ -131,7 +138,11 @@ def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
 
 
 def _write_configs(
-    layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_public_key: str, moved_name: str = ""
+    layout: ClusterLayout,
+    addresses: Sequence[ReplicaAddress],
+    server_public_key: str,
+    moved_name: str = "",
+    election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
 ) -> None:
     """An existing `replica.toml` keeps its settings, except the `listen_host` of `moved_name`."""
     for address in addresses:
@@ -139,6 +150,7 @@ def _write_configs(
         table = {
             "name": address.name,
             "gateway_worker_count": len(address.gateway_ports),
+            "election_timeout_ms": election_timeout_ms,
             **(read_toml(path) if path.exists() else {}),
             "replicas": msgspec.to_builtins(addresses),
         }

@@ -3,6 +3,7 @@
 The leader rewrites one etcd key several times a second. A candidate that sees the same value for
 `TAKEOVER_SECONDS` replaces it by compare-and-swap. Two leaders can overlap after a pause or a partition;
 that wastes a learning step and nothing else, because every append is a compare-and-swap on the head.
+A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
 An etcd lease would be too slow: a new etcd leader restarts every lease (journal/learner-election.md).
 """
 
@@ -21,6 +22,7 @@ from fleetgrad.storage.commit_log import KEY_PREFIX, CommitLog
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, build_comparison, build_get, build_put
 
 HEARTBEAT_SECONDS = 0.15
+SUSPICION_SECONDS = 0.3
 TAKEOVER_SECONDS = 1.2
 MAX_ARCHIVE_DELAY_SECONDS = 3.0
 
@@ -58,6 +60,8 @@ class LearnerElection:
         self._heartbeat: bytes | None = None
         self._raft_term = 0
         self._takeover_time = -float("inf")
+        self._suspicion_time = float("inf")
+        self._is_leader_suspected = False
         self._renewal_time = -float("inf")
         self._archive_current_time = -float("inf")
 
@@ -81,6 +85,16 @@ class LearnerElection:
         is_recent = time.monotonic() - self._renewal_time < 2 * TAKEOVER_SECONDS
         return is_recent and self.leader_name == self._config.name
 
+    @property
+    def is_leader_suspected(self) -> bool:
+        """True while another replica's heartbeat is overdue, unless a takeover has long been impossible."""
+        return self._is_leader_suspected and time.monotonic() < self._takeover_time + 2 * TAKEOVER_SECONDS
+
+    def list_suspected_gateway_urls(self) -> list[str]:
+        suspected_name = self.leader_name if self.is_leader_suspected else None
+        replicas = [replica for replica in self._config.peers if replica.name == suspected_name]
+        return [replica.format_url(port) for replica in replicas for port in replica.gateway_ports]
+
     async def _run(self) -> None:
         async with create_session(self._config) as session, asyncio.TaskGroup() as tasks:
             etcd = create_local_etcd_client(self._config, session)
@@ -89,11 +103,12 @@ class LearnerElection:
                 self._monitor_archive(CommitLog(etcd), ArchiverClient(session, archiver_url))
             )
             while not self._stop_requested.is_set():
+                next_step_time = time.monotonic() + HEARTBEAT_SECONDS
                 with contextlib.suppress(EtcdError):
                     await self._run_election_step(etcd)
-                remaining_seconds = self._takeover_time - time.monotonic()
-                is_takeover_near = 0 < remaining_seconds < HEARTBEAT_SECONDS
-                await asyncio.sleep(remaining_seconds if is_takeover_near else HEARTBEAT_SECONDS)
+                now = time.monotonic()
+                deadlines = [t for t in (self._suspicion_time, self._takeover_time) if t > now]
+                await asyncio.sleep(min([next_step_time, *deadlines]) - now)
             monitor.cancel()
 
     async def _monitor_archive(self, log: CommitLog, archiver: ArchiverClient) -> None:
@@ -113,6 +128,7 @@ class LearnerElection:
         if not (is_eligible and self.leader_name == self._config.name):
             response = await etcd.read_local(build_get(_LEADER_KEY))
             self._record_heartbeat(response.get_value(0), response.header.raft_term)
+            self._is_leader_suspected = is_eligible and time.monotonic() >= self._suspicion_time
             if not is_eligible or time.monotonic() < self._takeover_time:
                 return
         heartbeat = f"{self._config.name} {self._raft_term} {secrets.token_hex(8)}".encode()
@@ -123,11 +139,10 @@ class LearnerElection:
             [build_get(_LEADER_KEY)],
             2 * TAKEOVER_SECONDS,
         )
-        self._record_heartbeat(
-            heartbeat if response.succeeded else response.get_value(0), response.header.raft_term
-        )
-        if self._heartbeat == heartbeat:
+        stored_heartbeat = heartbeat if response.succeeded else response.get_value(0)
+        if stored_heartbeat == heartbeat:
             self._renewal_time = start_time
+        self._record_heartbeat(stored_heartbeat, response.header.raft_term)
 
     def _record_heartbeat(self, heartbeat: bytes | None, raft_term: int) -> None:
         self._raft_term = raft_term
@@ -141,3 +156,5 @@ class LearnerElection:
         delay_seconds = _LATE_HEARTBEAT_SECONDS if is_late else TAKEOVER_SECONDS
         self._heartbeat = heartbeat
         self._takeover_time = max(self._takeover_time, time.monotonic() + delay_seconds)
+        if not is_late:
+            self._is_leader_suspected, self._suspicion_time = False, time.monotonic() + SUSPICION_SECONDS

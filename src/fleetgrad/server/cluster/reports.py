@@ -67,6 +67,7 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     peer_disk_ids: dict[str, str] = {}
     """The `disk_id` that answered this supervisor at each peer's configured address."""
     processes: dict[str, ProcessReport] = {}
+    disk_sync_seconds: float | None = None
     release: str = ""
     """Empty before release 0.5.0."""
     job_problem: str = ""

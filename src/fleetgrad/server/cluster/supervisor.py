@@ -19,6 +19,7 @@ from fleetgrad.server.cluster.connections import (
     create_session,
     serve_internal_routes,
 )
+from fleetgrad.server.cluster.disk_probe import DiskProbe
 from fleetgrad.server.cluster.etcd_member import EtcdMember
 from fleetgrad.server.cluster.files import sync_replica_files, try_lock_directory
 from fleetgrad.server.cluster.log_file import get_log_path, limit_log_size
@@ -67,10 +68,16 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
         etcd_process = ChildProcess("etcd", lock_descriptor)
         member = EtcdMember(config, session, binary, etcd_process)
         processes = [etcd_process, *services.processes]
+        disk_probe = DiskProbe(config.data_path)
 
         async def handle_report(_: web.Request) -> web.Response:
             process_reports = {process.name: process.get_report() for process in processes}
-            report = replace(member.report, processes=process_reports, release=__version__)
+            report = replace(
+                member.report,
+                processes=process_reports,
+                disk_sync_seconds=disk_probe.sync_seconds,
+                release=__version__,
+            )
             return create_document_response(replace(report, job_problem=read_job_problem(config)))
 
         routes = [web.get(REPORT_PATH, handle_report)]
@@ -82,6 +89,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                 tasks = [
                     task_group.create_task(member.run()),
                     task_group.create_task(services.run(lambda: member.report.archive)),
+                    task_group.create_task(disk_probe.sample_latency()),
                     task_group.create_task(limit_log_size(get_log_path(config_path))),
                 ]
                 await stop_requested.wait()

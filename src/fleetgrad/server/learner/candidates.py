@@ -13,6 +13,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, CandidateQuery
 
 DEFAULT_WAIT_SECONDS = 0.4
+SUSPECTED_WAIT_SECONDS = 0.1
 UNRESPONSIVE_WAIT_SECONDS = 0.05
 MAX_WAIT_SECONDS = 3.0
 FETCH_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
@@ -51,10 +52,11 @@ class CandidateCollector:
         self._timed_out_urls: set[str] = set()
         """The workers that did not answer their last request even within `MAX_WAIT_SECONDS`."""
 
-    async def collect_candidates(self, state: State) -> list[Candidate]:
+    async def collect_candidates(self, state: State, suspected_urls: Iterable[str] = ()) -> list[Candidate]:
+        """`suspected_urls` are the workers of a replica whose learner has stopped its heartbeat."""
         query = CandidateQuery(state.slot_span, state.active_block)
         start_time = time.monotonic()
-        wait_seconds = dict(self._wait_seconds)
+        wait_seconds = self._wait_seconds | dict.fromkeys(suspected_urls, SUSPECTED_WAIT_SECONDS)
         requests = {
             url: asyncio.create_task(self._fetch_timed_candidates(url, query)) for url in wait_seconds
         }

@@ -26,6 +26,8 @@ from fleetgrad.server.learner.worker import StepWorker
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
 
+STANDBY_DUTY_CYCLE = 0.1
+"""The share of its time in which a standby prepares steps, so that a takeover does not wait for that."""
 MIN_STEP_TIMEOUT_SECONDS = 30.0
 APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
@@ -42,6 +44,15 @@ class StepTimeoutError(FleetgradError):
 class Election(Protocol):
     @property
     def is_leader(self) -> bool: ...
+
+    @property
+    def is_leader_suspected(self) -> bool: ...
+
+    def list_suspected_gateway_urls(self) -> list[str]: ...
+
+
+def _may_commit(election: Election) -> bool:
+    return election.is_leader_suspected or election.is_leader
 
 
 @dataclass
@@ -87,21 +98,22 @@ class LearnerService:
 
     async def _close_rounds(self, election: Election) -> None:
         follower, worker = self._follower, self._worker
-        worker.start_preparation(follower.state)  # a standby's first step is then warm
+        worker.start_preparation(follower.state)
         while True:
             # A standby also checks, or it would notice its stuck thread only after its election.
             timeout_seconds = get_round_wall_seconds(follower.state) + self._step_timeout_seconds
             if worker.preparation_seconds > timeout_seconds:
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
             remaining_seconds = follower.clock.close_time - time.monotonic()
-            if not election.is_leader:
-                await asyncio.sleep(2 * POLL_SECONDS)
-            elif remaining_seconds > 0:
-                if not follower.state.operator_pause_reason:
+            if remaining_seconds > 0:
+                is_affordable = worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
+                if (election.is_leader or is_affordable) and not follower.state.operator_pause_reason:
                     worker.start_preparation(follower.state)
                 await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
-            else:
+            elif _may_commit(election):
                 await self._close_round(election, worker)
+            else:
+                await asyncio.sleep(2 * POLL_SECONDS)
 
     @property
     def _step_timeout_seconds(self) -> float:
@@ -112,7 +124,7 @@ class LearnerService:
         times = _CloseTimes(self._follower.clock.close_time, time.monotonic())
         commit = worker.create_commit()
         action_result: object = None
-        while election.is_leader:
+        while _may_commit(election):
             try:
                 async with asyncio.timeout(timeout_seconds := self._step_timeout_seconds):
                     action = await worker.resume_commit(commit, action_result)
@@ -127,12 +139,14 @@ class LearnerService:
                 self._follower.refresh_state()
                 if self._follower.clock.close_time > time.monotonic():
                     return  # another learner has just closed the round that was due
-            action_result = await self._perform_action(action, times)
+            action_result = await self._perform_action(election, action, times)
 
-    async def _perform_action(self, action: Action, times: _CloseTimes) -> object:
+    async def _perform_action(self, election: Election, action: Action, times: _CloseTimes) -> object:
         match action:
             case PullCandidates(state):
-                candidates = await self._collector.collect_candidates(state)
+                candidates = await self._collector.collect_candidates(
+                    state, election.list_suspected_gateway_urls()
+                )
                 times.pull_end_time = time.monotonic()
                 return candidates + self._mirror.list_candidates(state)
             case PullLateCandidates(state):

@@ -62,7 +62,7 @@ class StepWorker:
         self._learner = _GuardedLearner(learner)
         self._executor = ThreadPoolExecutor(1, "step")
         self._preparation: asyncio.Future[None] | None = None
-        self._preparation_start_time = 0.0
+        self._preparation_start_time = self._last_preparation_seconds = 0.0
         self._prepared_key: tuple[int, int] | None = None
 
     @property
@@ -70,6 +70,11 @@ class StepWorker:
         """For how long the current preparation has run, or 0 if none is running."""
         is_running = self._preparation is not None and not self._preparation.done()
         return time.monotonic() - self._preparation_start_time if is_running else 0.0
+
+    @property
+    def preparation_duty_cycle(self) -> float:
+        """The share of the time since the last preparation began that it took."""
+        return self._last_preparation_seconds / (time.monotonic() - self._preparation_start_time)
 
     def start_preparation(self, state: State) -> None:
         """Start the work that needs no gradients, unless it is running or done for `state`."""
@@ -84,6 +89,7 @@ class StepWorker:
     def _prepare_step(self) -> None:
         self._archive.refresh()
         self._learner.prepare_step(create_step_context(self._archive))
+        self._last_preparation_seconds = time.monotonic() - self._preparation_start_time
 
     def create_commit(self) -> RoundCommit:
         return commit_round(self._archive, self._learner)
