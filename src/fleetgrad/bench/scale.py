@@ -169,7 +169,7 @@ def run_scale_benchmark(
         observer = _Observer(cluster, _SETTLING_SECONDS + steady_seconds / 2, silent_failure)
         stack.callback(observer.kill_leader)
         first_index = client.get_head_index() + 1
-        run_live_fleet(
+        result = run_live_fleet(
             scenario,
             directory,
             worker_count=min(math.ceil(online / _AGENTS_PER_WORKER), count_usable_cores()),
@@ -188,6 +188,8 @@ def run_scale_benchmark(
             **_summarize_clients(history_directory, steady_time, storm_time),
             **_summarize_rounds(client, first_index, steady_time, storm_time),
             **{f"storm_{name}": value for name, value in storm_rounds.items()},
+            "request_count": result.report.request_count,
+            "mean_bytes_per_online_hour": result.report.mean_bytes_per_online_hour,
             "killed_replica": observer.killed_replica,
             "steady_core_count": observer.steady_core_count,
             "max_replica_resident_bytes": observer.max_replica_bytes or None,
