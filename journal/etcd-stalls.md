@@ -69,4 +69,5 @@ chain and ends where etcd's recovery ends. A full segment of 600,000 small recor
 
 `database_end` cut off the database's last page and expected a new identity. On 3.5.30 the member kept its identity in 6 of 6 runs, and in all six it served a
 snapshot with a valid hash and every retained entry, so the page had held nothing live. Replacing that member would delete a valid log. The case now
-cuts at a live entry and still expects a replacement, and the old cut is a test of its own, with those two assertions.
+cuts at a live entry and still expects a replacement, and the old cut is a test of its own, with those two assertions. The hash proves only that
+every page is readable; the comparison of the entries is the real check.

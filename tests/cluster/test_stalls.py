@@ -94,7 +94,8 @@ def test_etcd_that_fails_on_every_replica_is_named(tmp_path):
     prefix = write_etcd_script(tmp_path, 'exec "$etcd" "$@"')
     with StorageCluster(tmp_path / "cluster", command_prefixes=dict.fromkeys((A, B, C), prefix)) as cluster:
         cluster.stop_replicas(A, B, C)
-        write_etcd_script(tmp_path, 'exec "$etcd" "$@" --peer-key-file=/dev/null')
+        # Like a downgraded etcd, it fails only with an existing directory.
+        write_etcd_script(tmp_path, 'case "$*" in *state=existing*) exit 1;; esac; exec "$etcd" "$@"')
         cluster.start_replicas(A, B, C)
         for name in cluster.names:
             report = cluster.wait_for_report(name, lambda r: f"{tmp_path}/etcd exits repeatedly" in r.detail)
