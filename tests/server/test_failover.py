@@ -125,8 +125,8 @@ def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluste
     for text, expected_message in ((b"restored-revoked", "table=agents"), (b"stolen-device", "hash chain")):
         archive_path.write_bytes(intact_content.replace(text, text.upper()))
         with pytest.raises(FleetgradError, match=expected_message):
-            run_command(directory, "backup", "restore", damaged_directory)
-    report = run_command(directory, "backup", "restore", backup_directory)
+            run_command(directory, "backup", "restore", damaged_directory, "--allow-running-original")
+    report = run_command(directory, "backup", "restore", backup_directory, "--allow-running-original")
     assert report["backup_version"] == outcome.value < lost_version < report["version"]
     run_command(cluster.layout.directory, "backup", "create", backup_directory)
     cluster.stop_replicas(*cluster.names)
