@@ -26,7 +26,7 @@ def test_overrides_take_toml_values_and_bare_strings():
         ("fleet.onlin_count=5", "onlin_count"),
         ("fleet.online_count=many", r"fleet\.online_count"),
         ("fleet.online_count=30000", "online_count=30000 exceeds enrolled_count=20000"),
-        ("coordinator.max_version_lag=500", "rotation_versions=120 is below max_version_lag=500"),
+        ("coordinator.min_window_rounds=100", "min_window_rounds=100 exceeds max_window_rounds=48"),
         ("fleet.enrolled_count=100000000000", r"fleet\.enrolled_count"),
         ("evaluation.episode_count=10000000000", r"evaluation\.episode_count"),
         ("policy.hidden_sizes=[60000, 60000]", "hidden_sizes has 2 layers with 3600000000 weights"),

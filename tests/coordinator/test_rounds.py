@@ -1,18 +1,21 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from scipy.stats import binom, chisquare
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.entries import OperatorPause, decode_entry
+from fleetgrad.coordinator.entries import OperatorPause, Reconfiguration, decode_entry
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.manifest import decode_manifest
-from fleetgrad.coordinator.rounds import compute_adversary_bound
-from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan, Window
-from fleetgrad.coordinator.state import apply_entry, choose_window_rounds
+from fleetgrad.coordinator.rounds import close_round, compute_adversary_bound
+from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan, Window, list_windows, plan_window_rounds
+from fleetgrad.coordinator.state import apply_entry
 from fleetgrad.protocol.messages import OutcomeCode
 from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
+
+SMALL_ROUNDS = CoordinatorConfig(target_round_size=125)
 
 
 def submit_all(clients, value=1.0):
@@ -20,17 +23,17 @@ def submit_all(clients, value=1.0):
 
 
 def test_slots_are_uniform_and_independent_between_windows():
-    assigner = SlotAssigner(SERVER_PRIVATE_KEY)
-    slot_pairs = Counter(tuple(assigner.list_slot_rounds(i, Window(31, 0, 8), 0, 2)) for i in range(6400))
+    assigner, windows = SlotAssigner(SERVER_PRIVATE_KEY), list_windows(Window(31, 0, 8), [8], 3)
+    slot_pairs = Counter(tuple(assigner.list_slot_rounds(i, windows, 0)) for i in range(6400))
     assert len(slot_pairs) == 64
     assert chisquare(list(slot_pairs.values())).pvalue > 0.001
 
 
 def test_announced_slots_are_the_enforced_ones():
-    assigner, windows = SlotAssigner(SERVER_PRIVATE_KEY), (Window(31, 100, 5), Window(32, 105, 5))
+    assigner, windows = SlotAssigner(SERVER_PRIVATE_KEY), (Window(31, 100, 5), Window(32, 105, 7))
     for agent_index in range(50):
-        enforced = [r for r in range(100, 110) if assigner.has_slot(agent_index, SlotSpan(r, r, windows))]
-        assert enforced == assigner.list_slot_rounds(agent_index, windows[0], 100, 2)
+        enforced = [r for r in range(100, 112) if assigner.has_slot(agent_index, SlotSpan(r, r, windows))]
+        assert enforced == assigner.list_slot_rounds(agent_index, list_windows(windows[0], [7], 3), 100)
 
 
 def test_slot_probability_of_a_span_across_windows():
@@ -57,21 +60,43 @@ def test_adversary_bound_is_the_binomial_quantile(population, probability):
     assert compute_adversary_bound(CoordinatorConfig(), population, probability) == expected
 
 
-def test_window_follows_the_population_with_hysteresis():
-    config = CoordinatorConfig(target_round_size=375)
-    sizes = [choose_window_rounds(config, count, 8) for count in (100, 3400, 6000, 150_000)]
-    assert sizes == [8, 8, 16, config.max_window_rounds]
+def test_first_windows_are_short_and_double():
+    state = apply_entry(None, decode_entry(create_genesis_entry(JobConfig(coordinator=SMALL_ROUNDS))), b"")
+    assert state.window.round_count == 3
+    assert plan_window_rounds(SMALL_ROUNDS, 3, (), 24) == (6, 12, 24, 24)
 
 
-def test_first_two_windows_are_half_as_long():
-    state = apply_entry(None, decode_entry(create_genesis_entry(JobConfig())), b"")
-    assert state.window.round_count == 12
+@pytest.mark.parametrize(("old_rounds", "new_rounds"), [(12, 25), (12, 27), (25, 30), (30, 11)])
+def test_change_of_the_window_moves_no_slot_within_the_lag_limit(old_rounds, new_rounds):
     coordinator = Coordinator(
-        min_active_agents=3000, min_window_rounds=8, max_window_rounds=48, max_version_lag=10
+        min_window_rounds=old_rounds, max_window_rounds=48, max_version_lag=60, rotation_versions=60
     )
-    assert coordinator.state.window.round_count == 24  # its genesis entry has no first_window_rounds
-    lengths = [coordinator.close_round().next_window_rounds for _ in range(36)]
-    assert [length for length in lengths if length] == [12, 24]
+    coordinator.close_round()
+    schedules = [coordinator.clients[0].request()[0].schedule]
+    coordinator.commit(Reconfiguration(replace(coordinator.state.config, min_window_rounds=new_rounds)))
+    for _ in range(250):
+        coordinator.close_round()
+        schedules.append(coordinator.clients[0].request()[0].schedule)
+    assert schedules[-1].window_rounds == new_rounds
+    enforced = [s.round_index for s in schedules if s.slot_rounds[0] == s.round_index]
+    for schedule in schedules[:-60]:
+        horizon = range(schedule.round_index, schedule.round_index + 61)
+        assert [r for r in schedule.slot_rounds if r in horizon] == [r for r in enforced if r in horizon]
+
+
+def test_overdue_round_does_not_shift_the_announced_clock():
+    coordinator = Coordinator()
+    coordinator.now, coordinator.gateways[0].round_close_time = 100.0, 30.0
+    schedule = coordinator.clients[0].request()[0].schedule
+    assert (schedule.round_index, schedule.remaining_milliseconds, schedule.slot_rounds[0]) == (3, 20_000, 3)
+
+
+def test_round_of_an_earlier_release_is_followed_by_the_windows_that_it_announced():
+    coordinator = Coordinator(min_window_rounds=5, max_window_rounds=9, max_version_lag=10)
+    coordinator.commit(replace(close_round(coordinator.archive, coordinator.learner, []), forecast=None))
+    coordinator.commit(Reconfiguration(replace(coordinator.state.config, min_window_rounds=9)))
+    lengths = [coordinator.close_round().next_window_rounds for _ in range(15)]
+    assert [length for length in lengths if length] == [5, 5, 9]
 
 
 def test_sparsely_used_slots_close_and_their_submissions_stay_pending():
@@ -114,14 +139,6 @@ def test_too_few_passing_the_filter_pauses_until_new_gradients_arrive():
     assert codes == {OutcomeCode.FILTERED: 15, OutcomeCode.SUPERSEDED: 5}
     submit_all(coordinator.clients)
     assert coordinator.close_round().step.version == 1
-
-
-def test_bound_falls_after_the_population_has_left():
-    coordinator = Coordinator(50)
-    submit_all(coordinator.clients)
-    coordinator.close_round()
-    submit_all(coordinator.clients[:5])
-    assert [coordinator.close_round().step is not None for _ in range(3)] == [False, False, True]
 
 
 def test_learner_can_pause_with_its_own_reason():

@@ -253,7 +253,7 @@ def test_configuration_is_validated_and_committed(run):
     for setting, expected_message in (
         ("max_lag=3", "unknown field `max_lag`"),
         ("round_seconds=nan", "round_seconds"),
-        ("rotation_versions=5", "below max_version_lag"),
+        ("min_window_rounds=100", "exceeds max_window_rounds"),
         ("time_scale=2", "fixed"),
         ("max_version_lag", "key=value"),
     ):

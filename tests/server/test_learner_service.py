@@ -85,6 +85,17 @@ def replica(tmp_path):
     return Replica(tmp_path / "archive.sqlite")
 
 
+def test_round_with_too_few_rows_waits_for_more(tmp_path):
+    replica = Replica(tmp_path / "archive.sqlite", round_seconds=30)
+    pulls = iter([[], replica.coordinator.list_candidates()])
+
+    async def collect_candidates(state):
+        return next(pulls)
+
+    replica.collect_candidates = collect_candidates
+    assert replica.close_rounds()[0].step.version == 1
+
+
 def test_enrolments_that_win_the_index_cause_no_second_step(replica):
     for index in range(3):
         replica.interrupt_append(Enrolment([Client(replica.coordinator, f"new-{index}").device]))

@@ -12,8 +12,10 @@ def state():
     return replace(Coordinator().state, round_unix_time=UNIX_TIME, next_close_seconds=30.0)
 
 
-@pytest.mark.parametrize(("elapsed_seconds", "expected_seconds"), [(10, 20), (10**6, 0), (-(10**6), 30)])
-def test_restart_uses_the_timestamp_only_within_one_round(state, elapsed_seconds, expected_seconds):
+@pytest.mark.parametrize(
+    ("elapsed_seconds", "expected_seconds"), [(10, 20), (95, -65), (10**6, 0), (-(10**6), 30)]
+)
+def test_restart_uses_the_timestamp_only_if_it_is_plausible(state, elapsed_seconds, expected_seconds):
     assert RoundClock(state, 500.0, UNIX_TIME + elapsed_seconds).close_time == 500 + expected_seconds
 
 
@@ -47,7 +49,16 @@ def test_step_and_commit_latency_do_not_accumulate(state):
     assert clock.close_time == 101 * 30
 
 
-def test_outage_is_followed_by_a_whole_round(state):
+def test_short_outage_keeps_the_schedule(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    close_times = []
+    for round_index in (1, 2, 3):
+        clock.set_close_time(round_index, clock.choose_next_close_time(state, 100.0, 100.0))
+        close_times.append(clock.close_time)
+    assert close_times == [60, 90, 120]
+
+
+def test_long_outage_is_followed_by_a_whole_round(state):
     assert RoundClock(state, 0.0, UNIX_TIME).choose_next_close_time(state, 999.0, 1000.0) == 1030
 
 

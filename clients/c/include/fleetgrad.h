@@ -210,7 +210,8 @@ fg_status fg_decode_reply(const uint8_t *plaintext, size_t plaintext_size, fg_re
 /* Returns the round of a slot. Requires slot_index < slot_count. */
 uint64_t fg_get_slot_round(const fg_schedule *schedule, size_t slot_index);
 
-/* Writes, in ascending order, the blocks that can be active until `base_version` is stale. Returns 1 or 2. */
+/* Writes, in ascending order, the block of `base_version`, and the next one if it can become active before
+ * that version is stale. Returns 1 or 2. */
 size_t fg_select_blocks(const fg_model *model, const fg_schedule *schedule, uint64_t base_version,
                         uint16_t block_indexes[2]);
 

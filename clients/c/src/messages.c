@@ -153,7 +153,8 @@ uint64_t fg_get_slot_round(const fg_schedule *schedule, size_t slot_index) {
 
 size_t fg_select_blocks(const fg_model *model, const fg_schedule *schedule, uint64_t base_version,
                         uint16_t block_indexes[2]) {
-    uint64_t last_version = base_version + schedule->max_version_lag;
+    uint16_t lag = schedule->max_version_lag, rotation = schedule->rotation_versions;
+    uint64_t last_version = base_version + (lag < rotation ? lag : rotation);
     uint16_t first = (uint16_t)(base_version / schedule->rotation_versions % model->spec.block_count);
     uint16_t last = (uint16_t)(last_version / schedule->rotation_versions % model->spec.block_count);
     block_indexes[0] = first < last ? first : last;

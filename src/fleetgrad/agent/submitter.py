@@ -9,7 +9,17 @@ from fleetgrad.agent.outbox import Outbox, OutboxItem
 from fleetgrad.agent.planner import SlotPlanner
 from fleetgrad.agent.policy_sync import Policy, PolicySync
 from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
-from fleetgrad.protocol.messages import Outcome, OutcomeCode, Submission, get_active_block
+from fleetgrad.policy.quantizer import get_encoded_size
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.protocol.messages import (
+    MAX_BLOCKS_PER_SUBMISSION,
+    MAX_GRADIENT_BYTES_PER_SUBMISSION,
+    Outcome,
+    OutcomeCode,
+    Schedule,
+    Submission,
+    get_active_block,
+)
 
 _MAX_RETRANSMISSION_SECONDS = 1800.0
 
@@ -18,10 +28,22 @@ _MAX_RETRANSMISSION_SECONDS = 1800.0
 class GradientRequest:
     policy: Policy
     block_indexes: tuple[int, ...]
-    """The active block, and the next one if the rotation may come before the gradient's slot."""
+    """The blocks that can be active in the gradient's slot."""
     slot_round: int
     min_base_version: int = 0
     """A gradient of an earlier policy may be submitted too, from this version on."""
+
+
+def select_blocks(spec: PolicySpec, schedule: Schedule, base_version: int, lag: int) -> tuple[int, ...]:
+    """Return the blocks to submit for a slot `lag` rounds after `base_version` was the head."""
+    rotation, max_lag = schedule.rotation_versions, schedule.max_version_lag
+    first = base_version // rotation  # still active if every round pauses
+    last = (base_version + min(lag + 1, max_lag)) // rotation  # an overdue round can add one more version
+    after_missed_slot = (base_version + min(lag + schedule.window_rounds, max_lag)) // rotation
+    last = max(last, min(after_missed_slot, first + 1))
+    max_count = min(MAX_GRADIENT_BYTES_PER_SUBMISSION // get_encoded_size(spec), MAX_BLOCKS_PER_SUBMISSION)
+    rotations = [first, *range(last, first, -1)][:max_count]
+    return tuple(sorted({index % spec.block_count for index in rotations}))
 
 
 class Submitter:
@@ -110,7 +132,8 @@ class Submitter:
             item.query_time = now  # the round that ends the pause may decide it before its next slot
         elif is_query or outcome.value != item.target_round or item.query_time == math.inf:
             item.query_time = self._planner.estimate_query_time(outcome.value)
-        if item.target_round is not None and outcome.value > item.target_round:
+        is_late = item.target_round is not None and outcome.value > item.target_round
+        if is_late and self._is_usable(item.submission, outcome):
             self._skip_slot(outcome, now)
         item.target_round = None
 
@@ -131,13 +154,19 @@ class Submitter:
         lag = max(slot_round - head_round, 0)  # a round adds at most one version
         if lag > schedule.max_version_lag or self._link.has_outage or not self._outbox.has_capacity:
             return None
-        late_lag = min(lag + schedule.window_rounds, schedule.max_version_lag)  # if it misses its slot
-        block_indexes = {
-            get_active_block(version, schedule.rotation_versions, self._sync.spec.block_count)
-            for version in (policy.version, policy.version + late_lag)
-        }
+        block_indexes = select_blocks(self._sync.spec, schedule, policy.version, lag)
         min_base_version = max(policy.version + lag - schedule.max_version_lag, 0)
-        return GradientRequest(policy, tuple(sorted(block_indexes)), slot_round, min_base_version)
+        return GradientRequest(policy, block_indexes, slot_round, min_base_version)
+
+    def _is_usable(self, submission: Submission, outcome: Outcome) -> bool:
+        """Return False if `submission` will probably be stale in its slot, which is then free for another."""
+        schedule, policy, head_round = self._planner.schedule, self._sync.installed, self._sync.head_round
+        if schedule is None or policy is None or head_round is None or outcome.code == OutcomeCode.PAUSED:
+            return True
+        version = policy.version + outcome.value - head_round
+        block_index = get_active_block(version, schedule.rotation_versions, self._sync.spec.block_count)
+        is_within_lag = version - submission.base_version <= schedule.max_version_lag
+        return is_within_lag and block_index in submission.gradients
 
     def _skip_slot(self, late_outcome: Outcome, now: float) -> None:
         """A late submission takes the next one's slot. Skip one, or every later one would wait a window."""

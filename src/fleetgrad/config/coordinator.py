@@ -26,16 +26,11 @@ class CoordinatorConfig(Section, frozen=True):
     bound_failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.01
     """The chance that more adversaries than the bound draw a slot in one round."""
     min_active_agents: AgentCount = 3000
-    """The smallest population that the adversary bound assumes, so that attackers who connect first, or stay
-    connected through an outage of honest agents, are never taken for the fleet."""
+    """The usual online count. The population starts here, and falls below it only as `coordinator.population`
+    allows, so that attackers who connect first or stay connected are not taken for the fleet."""
     min_accepted_count: AgentCount = 32
 
     def __post_init__(self) -> None:
-        if self.rotation_versions < self.max_version_lag:
-            raise ValueError(
-                f"rotation_versions={self.rotation_versions} is below "
-                f"max_version_lag={self.max_version_lag}, so a gradient could outlive two blocks"
-            )
         if self.min_window_rounds > self.max_window_rounds:
             raise ValueError(
                 f"min_window_rounds={self.min_window_rounds} exceeds "

@@ -36,6 +36,12 @@ class PullLateCandidates(NamedTuple):
     state: State
 
 
+class WaitForRows(NamedTuple):
+    """The round has too few rows for a step. The result is True if the driver waited and will try again."""
+
+    state: State
+
+
 class ReadClock(NamedTuple):
     """The result is a `ClockReading` for the entry that follows `state`."""
 
@@ -69,7 +75,7 @@ class AppendOutcome(enum.Enum):
     UNKNOWN = enum.auto()
 
 
-Action = PullCandidates | PullLateCandidates | ReadClock | AppendEntry | WaitForEntry
+Action = PullCandidates | PullLateCandidates | WaitForRows | ReadClock | AppendEntry | WaitForEntry
 _Result = TypeVar("_Result")
 _Machine = Generator[Action, Any, _Result]
 RoundCommit = _Machine[Round | None]
@@ -92,7 +98,7 @@ class PausingLearner:
 
 
 def commit_round(committed: CommittedState, learner: Learner) -> RoundCommit:
-    """End with the committed round, or with None if another writer's entry made this attempt obsolete."""
+    """End with the committed round, or with None if this attempt is obsolete or the round stays open."""
     pulled = committed.state
     candidates: list[Candidate] = yield PullCandidates(pulled)
     if not _has_same_candidates(pulled, committed.state):
@@ -103,6 +109,8 @@ def commit_round(committed: CommittedState, learner: Learner) -> RoundCommit:
             return None
         candidates = candidates + late_candidates
         parent, result = committed.state, compute_round(committed, learner, candidates)
+    if result.has_too_few_rows and result.step_result is None and (yield WaitForRows(pulled)):
+        return None
     try:
         return (yield from _append_result(committed, parent.head_index, result))
     except ChainError as error:

@@ -21,6 +21,8 @@ class AgentRecord(NamedTuple):
 class CommittedState(Protocol):
     """A committed prefix of the log. Lookups reflect `state` or a longer prefix."""
 
+    def __hash__(self) -> int: ...
+
     @property
     def state(self) -> State: ...
 

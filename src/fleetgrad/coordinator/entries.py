@@ -46,6 +46,23 @@ class Step(_Record, frozen=True):
     optimizer_state: bytes = b""
 
 
+class Forecast(_Record, frozen=True):
+    """What the coordinator expects of the fleet in the next round.
+
+    It is not in `State`: a replica of release 0.4.0 ignores it, and must still store the same state.
+    """
+
+    window_rounds: tuple[int, ...]
+    """The lengths of the windows after the one that contains the next round."""
+    population: int
+    min_active_agents: int
+    """The setting from which `population` started. Another value restarts the estimate."""
+    arrival_seconds: float = 0.0
+    """How long the fleet has been active. It stops rising once the active count is trusted."""
+    reference_rounds: tuple[int, int] = (0, 0)
+    """The half-open range of the last two windows at whose end the fleet had its usual size."""
+
+
 class Round(_Record, frozen=True, tag="round"):
     """Closes one round: a new version, or a pause with its reason."""
 
@@ -63,6 +80,7 @@ class Round(_Record, frozen=True, tag="round"):
     next_close_seconds: float
     """Fleet seconds from this entry's creation to the close of the next round."""
     diagnostics: dict[str, float]
+    forecast: Forecast | None = None
 
 
 class Device(_Record, frozen=True):

@@ -11,17 +11,20 @@ Step 2 is what makes a served version the latest committed one. Times are in fle
 
 import heapq
 import hmac
+import math
 from collections import Counter
 from contextlib import closing
+from functools import lru_cache
 
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Enrolment, Revocation, Rollback, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate, PendingSubmissions
+from fleetgrad.coordinator.population import read_forecast
 from fleetgrad.coordinator.responder import Exchange, Responder, Send, may_send
 from fleetgrad.coordinator.sequences import find_recovery_sequence
 from fleetgrad.coordinator.sessions import Session, SessionCache
-from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan
+from fleetgrad.coordinator.slots import MAX_OVERDUE_ROUNDS, SlotAssigner, SlotSpan, Window, list_windows
 from fleetgrad.coordinator.updates import UpdateSource
 from fleetgrad.policy.quantizer import is_valid_encoding
 from fleetgrad.protocol.codec import (
@@ -66,8 +69,9 @@ class Gateway:
         self._unconfirmed: list[Exchange] = []
         self._waiting: dict[tuple[int, int], tuple[int, Exchange]] = {}
         """By (agent_index, sequence): the round of the slot, and the exchange that waits for it."""
-        self.round_close_time = 0.0
-        """When the open round closes. The caller keeps it current."""
+        self._get_windows = lru_cache(2)(self._list_windows)
+        self.round_close_time = math.inf
+        """When the open round is due to close. The caller keeps it current."""
         self.pending = PendingSubmissions()
         self.counters: Counter[str] = Counter()
         """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
@@ -246,17 +250,27 @@ class Gateway:
         exchange.session.charge_tokens(len(plaintexts) - 1)
         self._responder.send_replies(exchange, plaintexts, "served")
 
+    def _list_windows(self, head_index: int, round_index: int) -> list[Window]:
+        """Return the window of `round_index` and the next `SCHEDULED_SLOT_COUNT`, as of `head_index`."""
+        planned_rounds, count = read_forecast(self._committed).window_rounds, SCHEDULED_SLOT_COUNT + 1
+        windows = list_windows(self._committed.state.window, planned_rounds, count + MAX_OVERDUE_ROUNDS)
+        return [window for window in windows if window.last_round >= round_index][:count]
+
     def _create_schedule(self, session: Session, now: float) -> Schedule:
         state = self._committed.state
         config = state.config
-        slot_rounds = self._slots.list_slot_rounds(
-            session.agent_index, state.window, state.round_index, SCHEDULED_SLOT_COUNT
-        )
+        # Later rounds keep their times while the open one is overdue, so agents get the next one due.
+        remaining_seconds = min(self.round_close_time - now, config.round_seconds)
+        overdue_rounds = min(max(math.ceil(-remaining_seconds / config.round_seconds), 0), MAX_OVERDUE_ROUNDS)
+        remaining_seconds += overdue_rounds * config.round_seconds
+        round_index = state.round_index + overdue_rounds
+        windows = self._get_windows(state.head_index, round_index)
+        slot_rounds = self._slots.list_slot_rounds(session.agent_index, windows, round_index)
         return Schedule(
-            state.round_index,
+            round_index,
             round(config.round_seconds * 1000),
-            round(min(max(self.round_close_time - now, 0), config.round_seconds) * 1000),
-            state.window.round_count,
+            round(max(remaining_seconds, 0) * 1000),
+            windows[0].round_count,
             config.max_version_lag,
             config.rotation_versions,
             tuple(slot_rounds),
@@ -293,9 +307,8 @@ class Gateway:
         if queue_index is None:
             return None
         state = self._committed.state
-        slot_rounds = self._slots.list_slot_rounds(
-            session.agent_index, state.window, state.round_index, queue_index + 1
-        )
+        windows = self._get_windows(state.head_index, state.round_index)[: queue_index + 2]
+        slot_rounds = self._slots.list_slot_rounds(session.agent_index, windows, state.round_index)
         return Outcome(
             sequence, OutcomeCode.PAUSED if state.pause_reason else OutcomeCode.PENDING, slot_rounds[-1]
         )

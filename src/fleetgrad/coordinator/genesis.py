@@ -6,7 +6,8 @@ from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.entries import Genesis
 from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.coordinator.job_inputs import capture_job
-from fleetgrad.coordinator.state import choose_window_rounds, create_entry
+from fleetgrad.coordinator.slots import choose_first_window_rounds
+from fleetgrad.coordinator.state import create_entry
 
 
 def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
@@ -16,7 +17,7 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
         msgspec.json.encode(job),
         basis.spec,
         config,
-        choose_window_rounds(config, 0, is_startup=True),
+        choose_first_window_rounds(config),
         job_inputs=msgspec.msgpack.encode(inputs),
         device_settings=create_device_settings(job, inputs.action_std),
     )

@@ -31,9 +31,9 @@ from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.protocol.messages import MAX_BLOCKS_PER_SUBMISSION
+from fleetgrad.protocol.messages import MAX_GRADIENT_BYTES_PER_SUBMISSION
 
-_MAX_GRADIENT_BYTES_PER_REQUEST = 1100
+_BLOCKS_AT_ROTATION = 2
 _UNSCALED_BOUND_BEFORE_0_5 = 1e6
 
 logger = logging.getLogger(__name__)
@@ -83,10 +83,10 @@ def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) ->
 
 
 def _check_submission_size(spec: PolicySpec) -> None:
-    gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
-    if gradient_bytes > _MAX_GRADIENT_BYTES_PER_REQUEST:
+    gradient_bytes = get_encoded_size(spec) * min(spec.block_count, _BLOCKS_AT_ROTATION)
+    if gradient_bytes > MAX_GRADIENT_BYTES_PER_SUBMISSION:
         raise InputError(
-            f"a submission of {gradient_bytes} bytes exceeds the {_MAX_GRADIENT_BYTES_PER_REQUEST} that "
+            f"a submission of {gradient_bytes} bytes exceeds the {MAX_GRADIENT_BYTES_PER_SUBMISSION} that "
             f"fit a datagram; raise policy.block_count={spec.block_count} or lower "
             f"policy.gradient_bits={spec.gradient_bits}"
         )

@@ -1,9 +1,10 @@
 """Closing a round: choose the submissions that count, bound the adversaries, step or pause."""
 
+import hashlib
 import math
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -11,10 +12,16 @@ from scipy.special import bdtrc
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import Round, Step
-from fleetgrad.coordinator.manifest import ManifestRecord, decode_manifest_table, encode_manifest
+from fleetgrad.coordinator.entries import Forecast, Round, Step
+from fleetgrad.coordinator.manifest import ManifestRecord, encode_manifest
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate
-from fleetgrad.coordinator.state import State, choose_window_rounds
+from fleetgrad.coordinator.population import (
+    advance_forecast,
+    count_active_agents,
+    find_agents_in_rounds,
+    read_forecast,
+)
+from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
 from fleetgrad.policy.quantizer import decode_gradients
 from fleetgrad.policy.spec import PolicySpec
@@ -31,6 +38,8 @@ class Selection:
     rows: list[Candidate]
     """The oldest usable submission of each agent that has a slot."""
     stale: list[Candidate]
+    excess: list[Candidate]
+    """Usable submissions that are left out, so that agents who stay online cannot dominate a small fleet."""
     adversary_bound: int
     participation: float
     """The rows, as a fraction of the slots that the population is expected to have."""
@@ -59,6 +68,38 @@ def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> i
     return max(config.min_accepted_count, adversary_bound + adversary_bound // 2 + 1)
 
 
+def _limit_remaining_agents(
+    committed: CommittedState, forecast: Forecast, selection: Selection, slot_probability: float
+) -> Selection:
+    """Cover the case that all adversaries of the usual fleet stayed online while it shrank.
+
+    They are then among the remaining agents: those that were active in `forecast.reference_rounds`.
+    """
+    state, rows, bound = committed.state, selection.rows, selection.adversary_bound
+    reference_agents = find_agents_in_rounds(committed, *forecast.reference_rounds)
+    remaining_rows = [row for row in rows if row.agent_index in reference_agents]
+    usual_bound = compute_adversary_bound(state.config, state.config.min_active_agents, slot_probability)
+    remaining_bound = min(usual_bound, len(remaining_rows))
+    # If almost all agents are remaining ones, leaving some out would not lower their share.
+    if 2 * remaining_bound < len(rows) or 2 * (len(rows) - len(remaining_rows)) <= bound:
+        return replace(selection, adversary_bound=max(bound, min(remaining_bound, (len(rows) - 1) // 2)))
+    excess_count = min(len(remaining_rows) - bound, len(rows) - _compute_min_row_count(state.config, bound))
+    excess = _sample_rows(remaining_rows, max(excess_count, 0))
+    excess_agents = {row.agent_index for row in excess}
+    kept_rows = [row for row in rows if row.agent_index not in excess_agents]
+    return replace(selection, rows=kept_rows, excess=excess)
+
+
+def _sample_rows(rows: list[Candidate], count: int) -> list[Candidate]:
+    """Draw `count` rows, with a seed that only those who see every submission can predict."""
+    generator = np.random.default_rng(list(hashlib.blake2b(b"".join(row.digest for row in rows)).digest()))
+    return [rows[index] for index in generator.choice(len(rows), count, replace=False)]
+
+
+def _compute_min_row_count(config: CoordinatorConfig, adversary_bound: int) -> int:
+    return max(2 * adversary_bound + 1, config.min_accepted_count)
+
+
 def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
     """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
     state = committed.state
@@ -81,16 +122,19 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
             stale_counts[agent_index] += 1
             stale.append(candidate)
     slot_probability = state.slot_span.slot_probability
-    # The arrivals count too, so that the bound follows a surge before the next window does.
-    population = max(state.config.min_active_agents, state.active_count, round(len(rows) / slot_probability))
+    forecast = read_forecast(committed)
+    # The arrivals count too, so that the bound follows a surge before the window ends.
+    population = max(forecast.population, round(len(rows) / slot_probability))
     participation = len(rows) / (population * slot_probability)
     row_list = list(rows.values())
     if len(row_list) > MAX_ROWS_PER_ROUND:
         slot_probability *= MAX_ROWS_PER_ROUND / len(row_list)
-        generator = np.random.default_rng(list(state.head_hash))
-        row_list = [row_list[i] for i in generator.choice(len(row_list), MAX_ROWS_PER_ROUND, replace=False)]
+        row_list = _sample_rows(row_list, MAX_ROWS_PER_ROUND)
     adversary_bound = compute_adversary_bound(state.config, population, slot_probability)
-    return Selection(row_list, stale[:MAX_STALE_PER_ROUND], adversary_bound, participation)
+    selection = Selection(row_list, stale[:MAX_STALE_PER_ROUND], [], adversary_bound, participation)
+    if population >= state.config.min_active_agents:
+        return selection
+    return _limit_remaining_agents(committed, forecast, selection, slot_probability)
 
 
 def create_step_context(committed: CommittedState) -> StepContext:
@@ -109,7 +153,7 @@ def create_gradient_batch(spec: PolicySpec, selection: Selection) -> GradientBat
 
 
 def _find_shortage_before_filter(state: State, selection: Selection) -> str:
-    required_count = max(2 * selection.adversary_bound + 1, state.config.min_accepted_count)
+    required_count = _compute_min_row_count(state.config, selection.adversary_bound)
     if len(selection.rows) < required_count:
         return f"too_few_agents: {len(selection.rows)} submitted, {required_count} required"
     return ""
@@ -128,14 +172,6 @@ def _create_step(committed: CommittedState, result: StepResult) -> Step:
     deltas = {state.active_block: result.delta}
     digest = committed.get_coefficients(state.version).add_deltas(deltas).digest
     return Step(state.version + 1, encode_update(deltas), digest, result.optimizer_state)
-
-
-def _count_active_agents(committed: CommittedState, selection: Selection) -> int:
-    """Count the distinct agents with a submission in this window or the one before."""
-    rounds = committed.iterate_rounds(committed.state.windows[0].first_round)
-    agent_indexes = [decode_manifest_table(body.manifest)["agent_index"] for body in rounds]
-    agent_indexes.append(np.array([c.agent_index for c in selection.rows + selection.stale], np.uint32))
-    return len(np.unique(np.concatenate(agent_indexes)))
 
 
 def close_round(committed: CommittedState, learner: Learner, candidates: Iterable[Candidate]) -> Round:
@@ -174,12 +210,12 @@ def compute_round(
         if consumes_slots:
             codes = [accepted_code if accepted else OutcomeCode.FILTERED for accepted in result.accepted]
             decisions += zip(selection.rows, codes, strict=True)
-    active_count, next_window_rounds = state.active_count, 0
+            decisions += [(candidate, OutcomeCode.SUPERSEDED) for candidate in selection.excess]
+    row_count = len(selection.rows) + len(selection.excess)
+    active_count, next_window_rounds, forecast = state.active_count, 0, read_forecast(committed)
     if state.round_index == state.window.last_round:
-        active_count = _count_active_agents(committed, selection)
-        next_window_rounds = choose_window_rounds(
-            state.config, active_count, state.window.round_count, is_startup=state.window.index == 0
-        )
+        active_count = count_active_agents(committed, forecast, row_count)
+        next_window_rounds, forecast = advance_forecast(state, forecast, active_count)
     body = Round(
         round_index=state.round_index,
         step=step,
@@ -188,11 +224,12 @@ def compute_round(
         ),
         pause_reason=pause_reason,
         consumes_slots=consumes_slots,
-        row_count=len(selection.rows),
+        row_count=row_count,
         adversary_bound=selection.adversary_bound,
         active_count=active_count,
         next_window_rounds=next_window_rounds,
         next_close_seconds=state.config.round_seconds,
         diagnostics=diagnostics,
+        forecast=forecast,
     )
     return RoundResult(body, has_too_few_rows=bool(shortage), step_result=result)

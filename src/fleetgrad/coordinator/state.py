@@ -22,7 +22,7 @@ from fleetgrad.coordinator.entries import (
     encode_entry,
     hash_job,
 )
-from fleetgrad.coordinator.slots import SlotSpan, Window
+from fleetgrad.coordinator.slots import SlotSpan, Window, choose_window_rounds
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import DeviceSettings, get_active_block
@@ -70,21 +70,6 @@ class State(msgspec.Struct, frozen=True):
     @property
     def active_block(self) -> int:
         return get_active_block(self.version, self.config.rotation_versions, self.spec.block_count)
-
-
-def choose_window_rounds(
-    config: CoordinatorConfig, active_count: int, current_rounds: int = 0, *, is_startup: bool = False
-) -> int:
-    """Size a window to the population. Small changes are ignored, since they invalidate predicted slots.
-
-    During startup only half of the population is expected: agents on slow links have not arrived yet.
-    """
-    population = max(active_count, config.min_active_agents)
-    ideal_rounds = population / config.target_round_size / (2 if is_startup else 1)
-    rounds = (
-        current_rounds if abs(ideal_rounds - current_rounds) <= 0.2 * current_rounds else int(ideal_rounds)
-    )
-    return min(max(rounds, config.min_window_rounds), config.max_window_rounds)
 
 
 def create_entry(state: State | None, body: EntryBody, unix_time: float) -> bytes:
@@ -154,12 +139,13 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             f"expected index={expected_index} parent_hash={expected_hash.hex()[:16]}"
         )
     if state is None and isinstance(body, Genesis):
+        usual_rounds = choose_window_rounds(body.config, body.config.min_active_agents)
         return State(
             head_index=entry.index,
             head_hash=entry_hash,
             spec=body.spec,
             config=body.config,
-            windows=(Window(0, 0, body.first_window_rounds or choose_window_rounds(body.config, 0)),),
+            windows=(Window(0, 0, body.first_window_rounds or usual_rounds),),
             policy_digest=Coefficients(body.spec.block_size).digest,
             round_unix_time=entry.unix_time,
             next_close_seconds=body.config.round_seconds,

@@ -63,8 +63,8 @@ def _validate_round(committed: CommittedState, body: Round) -> None:
         list(zip(agent_indexes.tolist(), sequences.tolist(), strict=True))
     ):
         raise ChainError(f"{name} decides a submission for the second time")
-    accepted_code = OutcomeCode.APPLIED if body.step else OutcomeCode.SUPERSEDED
-    if not np.isin(table["code"], (accepted_code, OutcomeCode.STALE, OutcomeCode.FILTERED)).all():
+    codes = [OutcomeCode.STALE, OutcomeCode.FILTERED, OutcomeCode.SUPERSEDED]
+    if not np.isin(table["code"], [*codes, OutcomeCode.APPLIED] if body.step else codes).all():
         raise ChainError(f"{name} records an outcome that it cannot decide")
     base_versions = table["base_version"][table["code"] == OutcomeCode.APPLIED]
     if ((base_versions < state.min_base_version) | (base_versions > state.version)).any():

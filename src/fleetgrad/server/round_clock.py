@@ -1,5 +1,6 @@
 """When the open round closes, as one process sees it. All times are wall seconds on the monotonic clock."""
 
+from fleetgrad.coordinator.slots import MAX_OVERDUE_ROUNDS
 from fleetgrad.coordinator.state import State
 
 
@@ -22,15 +23,17 @@ class RoundClock:
         self._round_index, self.close_time = round_index, close_time
 
     def choose_next_close_time(self, state: State, start_time: float, now: float) -> float:
-        """Keep the absolute schedule, but never catch up. The learner began this close at `start_time`.
+        """Keep the schedule by which agents submit. The learner began this close at `start_time`.
 
-        If it began a whole round late, there was an outage, and agents get a whole round to return. If only
-        its computation overran, the next round's submissions are pending, and waiting would halve the
-        throughput (journal/ingest-limits.md).
+        If it began a whole round late, there was an outage, and the missed rounds close at once. After more
+        than `MAX_OVERDUE_ROUNDS`, a new schedule starts. If only its computation overran, the next round's
+        submissions are pending, and waiting would halve the throughput (journal/ingest-limits.md).
         """
         round_seconds = get_round_wall_seconds(state)
         scheduled_time = self.close_time + round_seconds
-        return now + round_seconds if start_time >= scheduled_time else max(scheduled_time, now)
+        if start_time >= self.close_time + MAX_OVERDUE_ROUNDS * round_seconds:
+            return now + round_seconds
+        return scheduled_time if start_time >= scheduled_time else max(scheduled_time, now)
 
 
 def get_round_wall_seconds(state: State) -> float:
@@ -38,7 +41,12 @@ def get_round_wall_seconds(state: State) -> float:
 
 
 def _estimate_remaining_seconds(state: State, unix_time: float) -> float:
-    """Use the entry's timestamp. It is clamped, so a wrong clock moves one close by at most one round."""
-    duration_seconds = state.next_close_seconds / state.config.time_scale
-    remaining_seconds = max(state.round_unix_time + duration_seconds - unix_time, 0.0)
-    return min(remaining_seconds, duration_seconds, get_round_wall_seconds(state))
+    """Use the entry's timestamp. An implausible one, or a long outage, makes the round due at once."""
+    duration_seconds, round_seconds = (
+        state.next_close_seconds / state.config.time_scale,
+        get_round_wall_seconds(state),
+    )
+    remaining_seconds = state.round_unix_time + duration_seconds - unix_time
+    if remaining_seconds <= -MAX_OVERDUE_ROUNDS * round_seconds:
+        return 0.0
+    return min(remaining_seconds, duration_seconds, round_seconds)

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 from fleetgrad.agent.channel import HTTP_IPV4_OVERHEAD, UDP_IPV4_OVERHEAD
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
-from fleetgrad.coordinator.state import choose_window_rounds
+from fleetgrad.coordinator.population import MIN_POPULATION_FRACTION
+from fleetgrad.coordinator.slots import choose_window_rounds
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
 from fleetgrad.server.admin.devices import create_mixed_fleet_error, is_simulated_name
@@ -51,7 +52,7 @@ def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
             f"the scenario's policy is {trainer.basis.spec}, but the cluster's is {spec}; {advice}"
         )
     config = job.coordinator
-    if scenario.fleet.online_count <= 2 * config.max_adversary_fraction * config.min_active_agents:
+    if scenario.fleet.online_count <= MIN_POPULATION_FRACTION * config.min_active_agents:
         raise InputError(
             f"fleet.online_count={scenario.fleet.online_count} can never outnumber the adversaries that the "
             f"cluster assumes with min_active_agents={config.min_active_agents}; {advice}"
@@ -71,7 +72,8 @@ def create_provisioning(scenario: Scenario, client: AdminClient) -> Provisioning
 
 def _choose_worker_count(scenario: Scenario, machine_count: int) -> int:
     config = scenario.coordinator
-    window_seconds = choose_window_rounds(config, 0) * config.round_seconds / config.time_scale
+    window_rounds = choose_window_rounds(config, config.min_active_agents)
+    window_seconds = window_rounds * config.round_seconds / config.time_scale
     episode_count = scenario.fleet.online_count * scenario.learning.episodes_per_gradient / machine_count
     core_count = episode_count * _CPU_SECONDS_PER_EPISODE / window_seconds
     return min(math.ceil(2 * core_count), count_usable_cores())

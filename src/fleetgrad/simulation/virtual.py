@@ -79,6 +79,8 @@ def commit_local_round(archive: Archive, learner: Learner, candidates: list[Cand
                 result = commit.AppendOutcome.COMMITTED
             case commit.PullLateCandidates():
                 result = []
+            case commit.WaitForRows():
+                result = False
             case body:
                 assert isinstance(body, Round)
                 return body

@@ -114,9 +114,7 @@ class ReplicaMetrics(Collector):
         )
         yield _create_gauge("enrolled_agents", "Enrolled devices, with revoked ones.", self.enrolled_count)
         yield _create_gauge("revoked_agents", "Revoked devices.", self.revoked_count)
-        yield _create_gauge(
-            "active_agents", "Agents that submitted in the last two windows.", state.active_count
-        )
+        yield _create_gauge("active_agents", "Agents that submitted in the last window.", state.active_count)
         yield _create_gauge("evaluated_return", "Mean return on held-out episodes.", self.evaluated_return)
         yield _create_gauge(
             "thermostat_return", "The thermostat on the same episodes.", self.thermostat_return

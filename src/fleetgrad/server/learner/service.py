@@ -16,6 +16,7 @@ from fleetgrad.coordinator.commit import (
     PullLateCandidates,
     ReadClock,
     WaitForEntry,
+    WaitForRows,
 )
 from fleetgrad.coordinator.entries import Round
 from fleetgrad.errors import FleetgradError
@@ -33,6 +34,10 @@ APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
 LATE_WAIT_SHARE = 0.1
 """Of a round: how much longer late gateways are awaited if the round would pause without them."""
+ROW_WAIT_SHARE = 0.8
+"""Of a round: how long after its due time a round with too few rows stays open."""
+_ROW_POLLS_PER_ROUND = 30
+_MIN_ROW_POLL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -154,6 +159,13 @@ class LearnerService:
                 if candidates := await self._collector.collect_late_candidates(wait_seconds):
                     times.pull_end_time = time.monotonic()
                 return candidates
+            case WaitForRows(state):
+                round_seconds = get_round_wall_seconds(state)
+                wait_seconds = max(round_seconds / _ROW_POLLS_PER_ROUND, _MIN_ROW_POLL_SECONDS)
+                if time.monotonic() + wait_seconds > times.due_time + ROW_WAIT_SHARE * round_seconds:
+                    return False
+                self._worker.start_preparation(state)
+                return await asyncio.sleep(wait_seconds, True)
             case ReadClock(state):
                 times.step_end_time = now = time.monotonic()
                 clock = self._follower.clock
@@ -179,8 +191,10 @@ class LearnerService:
     def _record_commit(self, body: Round, times: _CloseTimes) -> None:
         now = time.monotonic()
         if self._follower.state.round_index <= body.round_index + 1:
-            # Not in the past, or the next close would take a slow commit for an outage.
-            self._follower.clock.set_close_time(body.round_index + 1, max(times.next_close_time, now))
+            # Only after an outage is it in the past, or a slow commit would be taken for one.
+            is_catching_up = times.next_close_time < times.step_end_time
+            close_time = times.next_close_time if is_catching_up else max(times.next_close_time, now)
+            self._follower.clock.set_close_time(body.round_index + 1, close_time)
         fields = {
             "round_index": body.round_index,
             "version": body.step.version if body.step else None,

@@ -166,6 +166,8 @@ class _CommitDriver:
     def _perform_action(self, action: commit.Action) -> object:
         world, replica = self._world, self._replica
         match action:
+            case commit.WaitForRows():
+                return False
             case commit.PullCandidates(state) | commit.PullLateCandidates(state):
                 replicas = self._unanswered_replicas
                 self._unanswered_replicas = late = [r for r in replicas if world.draw_event(world.rates.loss)]

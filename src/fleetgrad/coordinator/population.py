@@ -1,0 +1,104 @@
+"""The population that the adversary bound assumes, and the window lengths that follow from it.
+
+docs/architecture.md states the assumptions. journal/population.md has the measurements behind the constants.
+"""
+
+import math
+from functools import lru_cache
+from itertools import islice
+
+import numpy as np
+from msgspec.structs import replace
+
+from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.entries import Forecast
+from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.slots import choose_window_rounds, plan_window_rounds
+from fleetgrad.coordinator.state import State
+
+MIN_PARTICIPATION = 0.85
+"""The population falls only to the active count divided by this: some online agents miss their slot."""
+MIN_POPULATION_FRACTION = 0.25
+"""Of `min_active_agents`: the lower limit of the population."""
+HALF_LIFE_SECONDS = 3600.0
+"""The population halves in no less than this time."""
+ARRIVAL_SECONDS = 600.0
+"""How long a new fleet must be active before its count is trusted, so that slow links are included."""
+
+
+def read_forecast(committed: CommittedState) -> Forecast:
+    """Return the forecast for the open round."""
+    state = committed.state
+    config, window_rounds = state.config, state.window.round_count
+    if state.round_index == 0:
+        target_rounds = choose_window_rounds(config, config.min_active_agents)
+        planned_rounds = plan_window_rounds(config, window_rounds, (), target_rounds)
+    elif (forecast := next(committed.iterate_rounds(state.round_index - 1)).forecast) is None:
+        # Releases before 0.5.0 announced slots for windows of the current length.
+        planned_rounds = plan_window_rounds(config, window_rounds, (), window_rounds)
+    elif forecast.min_active_agents != config.min_active_agents:
+        planned_rounds = forecast.window_rounds
+    else:
+        return forecast
+    return Forecast(planned_rounds, config.min_active_agents, config.min_active_agents)
+
+
+def count_active_agents(committed: CommittedState, forecast: Forecast, row_count: int) -> int:
+    """Count the agents with a row in the window that ends with the open round, which has `row_count` rows."""
+    first_round = committed.state.window.first_round
+    active_count = carried_count = 0
+    for body in committed.iterate_rounds(max(first_round - 1, 0)):
+        if body.round_index >= first_round:
+            active_count += max(body.row_count - carried_count, 0)
+        carried_count = 0 if body.consumes_slots else body.row_count
+    active_count += max(row_count - carried_count, 0)
+    # A long pause also accumulates the rows of agents that have left, so those cannot raise the population.
+    return max(active_count, min(row_count, forecast.population))
+
+
+def advance_forecast(state: State, forecast: Forecast, active_count: int) -> tuple[int, Forecast]:
+    """Return the next window's length and its forecast, given the `active_count` of the current window."""
+    config = state.config
+    forecast = _update_population(state, forecast, active_count)
+    expected_count = forecast.population
+    if forecast.arrival_seconds >= ARRIVAL_SECONDS:
+        expected_count = max(active_count, round(MIN_PARTICIPATION * forecast.population))
+    next_rounds, *later_rounds = forecast.window_rounds
+    target_rounds = choose_window_rounds(config, expected_count)
+    planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
+    return next_rounds, replace(forecast, window_rounds=planned_rounds)
+
+
+def _update_population(state: State, forecast: Forecast, active_count: int) -> Forecast:
+    config = state.config
+    window_seconds = state.window.round_count * config.round_seconds
+    min_population = math.ceil(MIN_POPULATION_FRACTION * config.min_active_agents)
+    arrival_seconds, decayed_population = forecast.arrival_seconds, 0.0
+    if arrival_seconds < ARRIVAL_SECONDS:
+        arrival_seconds = arrival_seconds + window_seconds if active_count > min_population else 0.0
+        is_count_trusted = arrival_seconds >= ARRIVAL_SECONDS
+    else:
+        # Only a count in which honest agents outnumber the assumed adversaries may lower that assumption.
+        is_count_trusted = active_count > 2 * config.max_adversary_fraction * forecast.population
+        decayed_population = forecast.population * 0.5 ** (window_seconds / HALF_LIFE_SECONDS)
+    # One low window lowers nothing: the fleet may have vanished during it.
+    recent_count = max(active_count, state.active_count)
+    supported_population = recent_count / MIN_PARTICIPATION if is_count_trusted else config.min_active_agents
+    lowest_population = int(max(supported_population, decayed_population, min_population))
+    reference_rounds = forecast.reference_rounds
+    if active_count >= MIN_PARTICIPATION * config.min_active_agents and not state.pause_reason:
+        reference_rounds = (state.windows[0].first_round, state.round_index + 1)
+    return replace(
+        forecast,
+        population=max(active_count, min(forecast.population, lowest_population)),
+        arrival_seconds=arrival_seconds,
+        reference_rounds=reference_rounds,
+    )
+
+
+@lru_cache(maxsize=1)
+def find_agents_in_rounds(committed: CommittedState, first_round: int, end_round: int) -> frozenset[int]:
+    """Return the indexes of the agents with a decision from `first_round` until before `end_round`."""
+    rounds = islice(committed.iterate_rounds(first_round), end_round - first_round)
+    agent_indexes = [decode_manifest_table(body.manifest)["agent_index"] for body in rounds]
+    return frozenset(np.concatenate(agent_indexes).tolist() if agent_indexes else ())

@@ -1,0 +1,132 @@
+"""The population estimate under scripted fleets, in which every online agent uses every slot."""
+
+import math
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.coordinator.entries import OperatorPause, Reconfiguration
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.population import read_forecast
+from fleetgrad.coordinator.slots import SlotAssigner
+from tests.coordinator.harness import SERVER_PRIVATE_KEY, Coordinator
+
+USUAL_COUNT = 1000
+ADVERSARIES = range(1, 201)
+ROUNDS_PER_HOUR = 20
+
+
+class Fleet:
+    """The adversaries are always online. Honest agents leave after 2 hours on average."""
+
+    def __init__(self):
+        self.coordinator = Coordinator(
+            1,
+            min_active_agents=USUAL_COUNT,
+            target_round_size=150,
+            max_window_rounds=48,
+            round_seconds=3600 / ROUNDS_PER_HOUR,
+        )
+        self.departure_probability = 1 / (2 * ROUNDS_PER_HOUR)
+        self.violation_count = 0
+        self._gradient = self.coordinator.clients[0].create_submission().gradients[0]
+        self._slots, self._rng, self._honest = SlotAssigner(SERVER_PRIVATE_KEY), random.Random(0), []
+
+    @property
+    def population(self):
+        return read_forecast(self.coordinator.archive).population
+
+    def run_rounds(self, honest_counts, adversaries=ADVERSARIES):
+        """Return the share of rounds that commit."""
+        return sum(self._run_round(count, adversaries) for count in honest_counts) / len(honest_counts)
+
+    def _run_round(self, honest_count, adversaries):
+        state, rng = self.coordinator.state, self._rng
+        self._honest = [i for i in self._honest if rng.random() > self.departure_probability][:honest_count]
+        self._honest += rng.sample(range(ADVERSARIES.stop, 10**6), honest_count - len(self._honest))
+        span = state.slot_span
+        body = self.coordinator.close_round(
+            [
+                Candidate(index, state.round_index, state.version, rng.randbytes(8), self._gradient)
+                for index in [*adversaries, *self._honest]
+                if self._slots.has_slot(index, span)
+            ]
+        )
+        if body.step is not None:
+            batch = self.coordinator.learner.last_batch
+            assert 2 * batch.adversary_bound < len(batch.agent_indexes)
+            self.violation_count += (batch.agent_indexes < ADVERSARIES.stop).sum() > batch.adversary_bound
+        return body.step is not None
+
+
+@pytest.fixture
+def fleet():
+    fleet = Fleet()
+    assert fleet.run_rounds([800] * ROUNDS_PER_HOUR) == 1
+    return fleet
+
+
+def list_daily_counts():
+    """Return the honest counts of a night in which the fleet falls to a quarter of its peak of 1,600."""
+    angles = [math.pi * index / (12 * ROUNDS_PER_HOUR) for index in range(12 * ROUNDS_PER_HOUR)]
+    return [round(800 - 600 * math.sin(angle)) for angle in angles]
+
+
+def test_night_commits_and_adversaries_who_stay_online_remain_within_the_bound(fleet):
+    assert fleet.run_rounds(list_daily_counts()) >= 0.99
+    assert fleet.violation_count <= 7  # 1% of 260 rounds is permitted; 7 is that count's 99% quantile
+
+
+def test_night_commits_without_refusals_if_the_same_agents_stay_online(fleet):
+    fleet.departure_probability = 0
+    assert fleet.run_rounds(list_daily_counts()[: 6 * ROUNDS_PER_HOUR]) >= 0.99
+    last_round = next(fleet.coordinator.archive.iterate_rounds(fleet.coordinator.state.round_index - 1))
+    assert len(fleet.coordinator.learner.last_batch.agent_indexes) == last_round.row_count
+
+
+@pytest.mark.parametrize("honest_count", [250, 400, 600])
+def test_cutting_honest_agents_off_does_not_exceed_the_bound(fleet, honest_count):
+    assert fleet.run_rounds([honest_count] * 5 * ROUNDS_PER_HOUR) > 0.7
+    assert fleet.violation_count <= 4
+
+
+@pytest.mark.parametrize("honest_count", [0, 190])
+def test_vanished_fleet_pauses_until_it_returns(fleet, honest_count):
+    assert fleet.run_rounds([honest_count] * 6 * ROUNDS_PER_HOUR) <= (0.2 if honest_count else 0)
+    assert fleet.population == USUAL_COUNT
+    assert fleet.run_rounds([800] * 3) == 1
+
+
+def test_abstaining_adversaries_lower_the_population_only_slightly(fleet):
+    assert fleet.run_rounds([800] * 4 * ROUNDS_PER_HOUR, adversaries=()) > 0.95
+    assert fleet.population >= 0.92 * USUAL_COUNT
+
+
+def test_fleet_that_starts_below_min_active_agents_commits():
+    fleet = Fleet()
+    fleet.run_rounds([200] * 6)
+    assert fleet.run_rounds([200] * ROUNDS_PER_HOUR) == 1
+
+
+def test_adversaries_alone_never_become_the_fleet():
+    assert Fleet().run_rounds([0] * 6 * ROUNDS_PER_HOUR) == 0
+
+
+def test_surge_that_ends_does_not_pause_for_ever(fleet):
+    fleet.run_rounds([2800] * 14)
+    fleet.run_rounds([800] * 3 * ROUNDS_PER_HOUR)
+    assert fleet.population < 1.25 * USUAL_COUNT
+
+
+def test_operator_pause_does_not_change_the_population(fleet):
+    fleet.coordinator.commit(OperatorPause("maintenance"))
+    fleet.run_rounds([800] * 2 * ROUNDS_PER_HOUR)
+    assert fleet.population == pytest.approx(USUAL_COUNT, rel=0.03)
+
+
+def test_lower_min_active_agents_ends_the_pause_at_once(fleet):
+    assert fleet.run_rounds([0] * ROUNDS_PER_HOUR) == 0
+    config = replace(fleet.coordinator.state.config, min_active_agents=150)
+    fleet.coordinator.commit(Reconfiguration(config))
+    assert fleet.run_rounds([0] * 5) > 0.5
