@@ -107,6 +107,13 @@ groups:
           summary: "{{ $labels.instance }} sheds more than 20% of its requests."
           runbook: docs/runbook.md#fleetgradoverloaded
 
+      - alert: FleetgradAutomaticRollback
+        expr: min by (job) (fleetgrad_automatic_rollback_age_seconds) < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: The learner found that the policy had become worse, and rolled it back.
+          runbook: docs/runbook.md#fleetgradautomaticrollback
+
       - alert: FleetgradReturnBelowThermostat
         expr: max by (job) (fleetgrad_evaluated_return - fleetgrad_thermostat_return) < 0
         for: 2h

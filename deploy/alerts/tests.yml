@@ -8,6 +8,7 @@ tests:
       - {series: 'up{job="fleetgrad"}', values: 1x200}
       - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x200}
       - {series: 'fleetgrad_ready{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad"}', values: 86400+60x200}
       - {series: 'fleetgrad_version{job="fleetgrad"}', values: 0+2x200}
       - {series: 'fleetgrad_round_seconds{job="fleetgrad"}', values: 30x200}
       - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad"}', values: 1x200}
@@ -63,6 +64,7 @@ tests:
       - {series: 'fleetgrad_thermostat_return{job="fleetgrad-k"}', values: -2+0x1500}
       - {series: 'fleetgrad_evaluated_return{job="fleetgrad-l"}', values: -1+0x1400 -1.5+0x100}
       - {series: 'fleetgrad_thermostat_return{job="fleetgrad-l"}', values: -2+0x1500}
+      - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad-o"}', values: _x1480 0+60x20}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
     promql_expr_test:
@@ -83,3 +85,4 @@ tests:
           - {labels: '{alertname="FleetgradReturnDropped", job="fleetgrad-l"}', value: 1}
           - {labels: '{alertname="FleetgradEvaluationMissing", job="fleetgrad-m"}', value: 1}
           - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}
+          - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}

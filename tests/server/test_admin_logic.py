@@ -10,12 +10,14 @@ from fleetgrad.coordinator.entries import (
     Device,
     Enrolment,
     OperatorPause,
+    Revocation,
     decode_entry,
     encode_entry,
 )
-from fleetgrad.coordinator.rollback import create_restore
+from fleetgrad.coordinator.rollback import create_restore, create_rollback
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, devices, writes
+from fleetgrad.server.admin.events import EventHistory
 from fleetgrad.server.admin.returns import MAX_POINT_COUNT, sample_versions
 from fleetgrad.server.admin.round_statistics import RoundStatistics
 from fleetgrad.server.admin.verification import verify_log
@@ -133,6 +135,23 @@ def test_statistics_count_each_round_once_by_label_and_omit_per_device_labels(co
     assert [(label.key, label.value, label.outcome_counts) for label in snapshot.labels] == [
         ("site", "a", {"applied": 4, "filtered": 2}),
         ("site", "b", {"applied": 9}),
+    ]
+    coordinator.commit(Revocation([1]))
+    snapshot = statistics.update_snapshot(coordinator.archive)
+    assert (snapshot.labels[0].device_count, snapshot.labels[0].outcome_counts["filtered"]) == (5, 1)
+    assert snapshot.outcome_totals == {"applied": 13, "filtered": 2}
+
+
+def test_automatic_rollback_stays_among_the_events_after_many_others(coordinator):
+    archive, history = coordinator.archive, EventHistory()
+    for reason in ("automatic: return_dropped", *["manual"] * 12):
+        coordinator.commit(create_rollback(archive, 1, reason))
+        events = history.update_events(archive)
+    assert events == history.update_events(archive) == EventHistory().update_events(archive)
+    assert [event.action for event in events] == ["rollback"] * 11 + ["create"]
+    assert events[0].version == archive.state.version
+    assert [e.details for e in events if e.is_automatic] == [
+        "version 1 as version 4; automatic: return_dropped"
     ]
 
 

@@ -1,19 +1,29 @@
+"""The dashboard in Chromium, on constructed documents and on a real cluster."""
+
 import contextlib
-import html
 import http.client
-import os
+import io
+import json
 import re
 import shutil
+import signal
 import subprocess
+import sys
 import threading
 from pathlib import Path
 
+import numpy as np
 import pytest
+from matplotlib.image import imread
 from msgspec.structs import replace
+from playwright.sync_api import expect, sync_playwright
 
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.local import LocalCluster
+from tests.server.harness import JOB
 
 ROOT = Path(__file__).parents[2]
 MARKUP = '<b id="injected">&amp;</b>'
@@ -47,52 +57,253 @@ DASHBOARD = documents.Dashboard(
     ],
     labels=[documents.LabelSummary("site", MARKUP, 50, {"applied": 9, "stale": 1})],
     traffic=[documents.WorkerTraffic("replica-0/0", 10, 20, {"served": 3, "refused_no_quorum": 1})],
+    unix_time=9010.0,
+)
+HEALTHY = replace(
+    DASHBOARD,
+    status=replace(STATUS, pause_reason="", replicas=STATUS.replicas[:1]),
+    rounds=[replace(DASHBOARD.rounds[0], outcome_counts={"applied": 390, "filtered": 10})],
+)
+ROLLBACK = documents.TrainingEvent(
+    1311, 9005.0, "rollback", f"version 7 as version 1235; {MARKUP}", 1235, False
 )
 
-requires_chromium = pytest.mark.skipif(not shutil.which("chromium"), reason="chromium is not on PATH")
+expect.set_options(timeout=60_000)
+
+
+def create_suspects(*names, suspect_count=0):
+    fields = {"score": 9.5, "is_suspect": True, "evidence": "It opposes the fleet.", "is_quarantined": False}
+    return {
+        "agents": [{"name": name, "submission_count": 9, "refused_count": 4, **fields} for name in names],
+        "suspect_count": suspect_count or len(names),
+        "silent": [{"name": "cellar"}],
+        "silent_count": 12,
+        "sensor_faults": [],
+        "sensor_fault_count": 0,
+    }
 
 
 @contextlib.contextmanager
-def run_proxy(get_dashboard):
-    with DashboardProxy(get_dashboard) as proxy:
+def run_proxy(get_dashboard, list_suspects=create_suspects):
+    with DashboardProxy({"data": get_dashboard, "suspects": list_suspects}) as proxy:
         threading.Thread(target=proxy.serve_forever, args=(0.01,), daemon=True).start()
-        yield proxy
-        proxy.shutdown()
+        try:
+            yield proxy
+        finally:
+            proxy.shutdown()
 
 
-def render_page(get_dashboard, profile_directory):
-    """Return the page's DOM after a few polls."""
-    options = (
-        "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking "
-        "--disable-component-update --disable-sync --virtual-time-budget=5000 --dump-dom"
+@pytest.fixture
+def page():
+    """Playwright keeps an event loop running in this thread, so it must not outlive the test."""
+    if not (executable := shutil.which("chromium")):
+        pytest.skip("chromium is not on PATH")
+    with sync_playwright() as playwright:
+        arguments = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+        page, errors = playwright.chromium.launch(executable_path=executable, args=arguments).new_page(), []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+        assert not re.search("NaN|undefined|Infinity|https?://|Error", page.content())
+
+
+class Viewer:
+    """Serves documents to a page whose clock advances only when the test says so."""
+
+    def __init__(self, page):
+        self.page = page
+        self.dashboard, self.suspects = HEALTHY, create_suspects()
+        self.may_respond = threading.Event()
+        self.may_respond.set()
+
+    def get_dashboard(self):
+        self.may_respond.wait()
+        if self.dashboard is None:
+            raise UnavailableError("replica-0: ConnectionRefusedError: [Errno 111]")
+        return self.dashboard
+
+    def show_dashboard(self, dashboard):
+        self.dashboard, previous_text = dashboard, self.page.inner_text("#updated")
+        self.page.clock.run_for(2000)
+        expect(self.page.locator("#updated")).not_to_have_text(previous_text)
+
+    def expect_states(self, *labels):
+        expect(self.page.locator("#state .badge")).to_have_text(list(labels))
+
+    def read_figure(self, title):
+        return self.page.locator("#figures .card", has_text=title).inner_text().splitlines()[1:]
+
+
+@pytest.fixture
+def viewer(page):
+    viewer = Viewer(page)
+    with run_proxy(viewer.get_dashboard, lambda: viewer.suspects) as proxy:
+        page.clock.install(time=0)
+        page.clock.pause_at(10_000)
+        page.goto(proxy.url.removesuffix("/"))
+        viewer.expect_states("Training")
+        expect(page.locator("#device-faults")).to_have_text("Silent: cellar and 11 more")
+        yield viewer
+        viewer.may_respond.set()
+
+
+def test_page_shows_every_problem_and_keeps_markup_as_text(viewer, page):
+    viewer.show_dashboard(replace(DASHBOARD, events=[replace(ROLLBACK, version=1200)]))
+    viewer.expect_states("Attack or fault", "Paused", "Degraded")
+    for expected_text in ("1,234", "+0.75", "75.0%", "10.0%", "refused: no quorum", "limit 60"):
+        assert f">{expected_text}<" in page.content()
+    for selector in ("#notice", "#replicas", "#outcome-chart", "#labels", "#events", "#return-chart .marker"):
+        assert MARKUP in page.text_content(selector)
+    assert [page.locator(selector).count() for selector in ("svg", "table", "#injected")] == [4, 5, 0]
+
+
+def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_green(viewer, page):
+    status = replace(HEALTHY.status, has_quorum=False, active_count=0)
+    viewer.show_dashboard(
+        replace(HEALTHY, status=status, thermostat_return=None, returns=[], rounds=[], labels=[], traffic=[])
     )
-    command = ["chromium", *options.split(), f"--user-data-dir={profile_directory}"]
-    command += ["--no-sandbox"] * (os.geteuid() == 0)
-    with run_proxy(get_dashboard) as proxy:
-        return subprocess.run([*command, proxy.url], capture_output=True, text=True, check=True).stdout
+    viewer.expect_states("No quorum")
+    assert (page.locator(".empty").count(), page.locator(".badge.green").count()) == (8, 0)
 
 
-@requires_chromium
-def test_page_draws_every_panel_and_keeps_markup_as_text(tmp_path):
-    page = render_page(lambda: DASHBOARD, tmp_path)
-    for expected_text in ("Paused", "1,234", "+0.75", "75.0%", "10.0%", "refused: no quorum", "limit 60"):
-        assert f">{expected_text}<" in page
-    assert (page.count("<svg"), page.count("<table")) == (4, 4)
-    assert MARKUP[:8] not in page
-    assert page.count(html.escape(MARKUP, quote=False)) == 4
-    assert not re.search("NaN|undefined|Infinity|https?://", page)
+@pytest.mark.parametrize(
+    ("changes", "expected_label"),
+    [
+        ({"round_overdue_seconds": 6.0}, "Stalled"),
+        ({"thermostat_return": -3.0}, "Below thermostat"),
+        ({"events": [replace(ROLLBACK, is_automatic=True)]}, "Automatic rollback"),
+        ({"events": [replace(ROLLBACK, is_automatic=True, unix_time=5000.0)]}, "Training"),
+        (
+            {"rounds": [replace(HEALTHY.rounds[0], outcome_counts={"applied": 4, "stale": 1})]},
+            "Late gradients",
+        ),
+        (
+            {"status": replace(HEALTHY.status, replicas=[replace(STATUS.replicas[0], detail="exits")])},
+            "Degraded",
+        ),
+    ],
+)
+def test_each_problem_replaces_the_green_state(viewer, changes, expected_label):
+    viewer.show_dashboard(replace(HEALTHY, **changes))
+    viewer.expect_states(expected_label)
 
 
-@requires_chromium
-def test_page_of_a_new_cluster_has_placeholders(tmp_path):
-    status = replace(STATUS, has_quorum=False, active_count=0)
-    dashboard = replace(
-        DASHBOARD, status=status, thermostat_return=None, returns=[], rounds=[], labels=[], traffic=[]
-    )
-    page = render_page(lambda: dashboard, tmp_path)
-    assert ">No quorum<" in page
-    assert page.count('class="empty"') == 6
-    assert not re.search("NaN|undefined|Infinity", page)
+def test_page_turns_stale_within_ten_seconds_of_a_hanging_request(viewer, page):
+    viewer.may_respond.clear()
+    page.clock.run_for(9000)
+    viewer.expect_states("Stale")
+    assert page.title().startswith("Stale")
+    page.clock.run_for(3000)
+    previous_text = page.inner_text("#updated")
+    viewer.may_respond.set()
+    expect(page.locator("#updated")).not_to_have_text(previous_text)
+    assert page.inner_text("#updated").endswith(":42")  # the time of the request, not of its late response
+    viewer.show_dashboard(HEALTHY)
+    viewer.expect_states("Training")
+
+
+def test_unreachable_cluster_is_reported_without_exception_text(viewer, page):
+    viewer.dashboard = None
+    page.clock.run_for(2000)
+    viewer.expect_states("Unreachable")
+    assert page.inner_text("#notice").startswith("No replica answers.")
+
+
+def test_gain_names_its_version_and_is_withheld_if_that_is_outdated(viewer, page):
+    newer = replace(HEALTHY, status=replace(HEALTHY.status, version=1235))
+    viewer.show_dashboard(newer)
+    assert viewer.read_figure("Gain") == ["+0.75", "version 1,234"]
+    for dashboard in (replace(newer, unix_time=9600.0), replace(newer, events=[ROLLBACK])):
+        viewer.show_dashboard(dashboard)
+        assert viewer.read_figure("Gain") == ["\N{EN DASH}", "version 1,235 is not evaluated yet"]
+    assert page.locator("#versions td").first.inner_text() == f"1,235\nrollback: {ROLLBACK.details}"
+
+
+def test_traffic_per_agent_does_not_rise_when_the_fleet_stops(viewer):
+    traffic = [replace(HEALTHY.traffic[0], bytes_received=50_010)]
+    for active_count, expected_text in ((3000, "30 KB"), (30, "30 KB"), (0, "\N{EN DASH}")):
+        status = replace(HEALTHY.status, active_count=active_count)
+        viewer.show_dashboard(replace(HEALTHY, status=status, traffic=traffic))
+        assert viewer.read_figure("Traffic")[0] == expected_text
+
+
+def test_labels_are_ranked_by_evidence_of_filtering(viewer, page):
+    labels = [
+        documents.LabelSummary("site", "late", 500, {"applied": 100, "stale": 900}),
+        documents.LabelSummary("site", "small", 119, {"applied": 20, "filtered": 13}),
+        documents.LabelSummary("site", "large", 2000, {"applied": 650, "filtered": 350}),
+    ]
+    viewer.show_dashboard(replace(DASHBOARD, labels=labels))
+    assert page.locator("#labels td:first-child").all_inner_texts() == [
+        "site large",
+        "site small",
+        "site late",
+    ]
+    assert page.locator("#labels .badge").all_inner_texts() == ["30.6%"]
+
+
+def test_many_suspects_are_announced_and_a_selected_name_survives_updates(viewer, page):
+    for names in (("attic", "barn", MARKUP), (MARKUP, "barn", "attic"), ("attic", MARKUP, "barn")):
+        viewer.suspects = create_suspects(*names, suspect_count=600)
+        for _ in range(8):
+            viewer.show_dashboard(replace(HEALTHY, status=replace(HEALTHY.status, commit_age_seconds=1.0)))
+        expect(page.locator("#suspects td").first).to_contain_text(names[0])
+        viewer.show_dashboard(HEALTHY)
+        viewer.expect_states("Attack or fault")
+        assert f"Suspects: {', '.join(names)} and 597 more." in page.inner_text("#notice")
+        if names[:2] == ("attic", "barn"):
+            page.locator("#suspects td > div", has_text="barn").dblclick(position={"x": 8, "y": 8})
+        assert page.evaluate("getSelection().toString()").strip() == "barn"
+
+
+def measure_contrast(screenshot):
+    """Return the WCAG contrast between the most common color and the one that differs most from it."""
+    pixels = imread(io.BytesIO(screenshot))[..., :3].reshape(-1, 3)
+    linear_pixels = np.where(pixels <= 0.04045, pixels / 12.92, ((pixels + 0.055) / 1.055) ** 2.4)
+    luminances, counts = np.unique(linear_pixels @ [0.2126, 0.7152, 0.0722] + 0.05, return_counts=True)
+    background = luminances[counts.argmax()]
+    return max(luminances[-1] / background, background / luminances[0])
+
+
+@pytest.mark.parametrize("color_scheme", ["light", "dark"])
+def test_page_is_legible_on_a_phone(viewer, page, color_scheme):
+    page.emulate_media(color_scheme=color_scheme)
+    page.set_viewport_size({"width": 390, "height": 800})
+    viewer.show_dashboard(DASHBOARD)
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+    box = page.get_by_text("Filtered at least").bounding_box()
+    assert box["x"] + box["width"] < 358
+    assert min(measure_contrast(badge.screenshot()) for badge in page.locator(".badge").all()) >= 4.5
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_page_follows_a_real_cluster_through_a_rollback_and_an_outage(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+        command = [
+            sys.executable,
+            "-m",
+            "fleetgrad",
+            "dashboard",
+            "--json",
+            "--directory",
+            tmp_path / "cluster",
+        ]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process, contextlib.ExitStack() as stack:
+            stack.callback(process.kill)
+            page.goto(json.loads(process.stdout.readline())["url"])
+            AdminClient(cluster.layout.directory).roll_back_policy(0, reason="complaints")
+            expect(page.locator("#versions")).to_contain_text("complaints")
+            cluster.kill_replicas("replica-0")
+            expect(page.locator("#state")).to_contain_text("PausedDegraded")
+            expect(page.locator("#replicas td").first).to_have_text("replica-0does not answer")
+            process.send_signal(signal.SIGSTOP)
+            cluster.kill_replicas("replica-1")
+            expect(page.locator("#state")).to_have_text("Stale")
+            process.send_signal(signal.SIGCONT)
+            expect(page.locator("#state")).to_contain_text("No quorum")
+            cluster.kill_replicas("replica-2")
+            expect(page.locator("#state")).to_have_text("Unreachable")
 
 
 def test_proxy_serves_nothing_without_its_token_and_reports_an_unreachable_cluster():
@@ -107,7 +318,8 @@ def test_proxy_serves_nothing_without_its_token_and_reports_an_unreachable_clust
             (f"{prefix[:-2]}!/data", 403),
             (f"{prefix}proxy.py", 404),
             (f"{prefix}data", 503),
-            (prefix, 200),
+            (prefix[:-1], 302),
+            (f"{prefix}?from=mail", 200),
         ):
             with contextlib.closing(http.client.HTTPConnection(*proxy.server_address)) as connection:
                 connection.request("GET", path)

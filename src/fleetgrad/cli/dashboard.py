@@ -21,7 +21,7 @@ def serve_dashboard(
     as_json: JsonOption = False,
 ) -> None:
     """Print a private URL, and serve the dashboard there until interrupted."""
-    with DashboardProxy(AdminClient(directory).get_dashboard, port) as proxy:
+    with DashboardProxy({"data": AdminClient(directory).get_dashboard}, port) as proxy:
         print_result({"url": proxy.url}, as_json)
         sys.stdout.flush()
         with contextlib.suppress(KeyboardInterrupt):

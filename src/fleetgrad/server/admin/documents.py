@@ -1,5 +1,7 @@
 """The documents with which the admin API answers. Times are in ISO 8601, from the writer's clock."""
 
+import time
+
 import msgspec
 
 UNREPORTED_RELEASE = "0.4.0 or earlier"
@@ -156,6 +158,17 @@ class WorkerTraffic(msgspec.Struct, frozen=True):
     request_counts: dict[str, int]
 
 
+class TrainingEvent(msgspec.Struct, frozen=True):
+    index: int
+    unix_time: float
+    action: str
+    details: str
+    version: int | None
+    """The version that the entry created."""
+    is_automatic: bool
+    """True for a rollback by the learner."""
+
+
 class Dashboard(msgspec.Struct, frozen=True):
     status: ClusterStatus
     round_wall_seconds: float
@@ -168,3 +181,6 @@ class Dashboard(msgspec.Struct, frozen=True):
     labels: list[LabelSummary]
     """Over `rounds`."""
     traffic: list[WorkerTraffic]
+    events: list[TrainingEvent] = []
+    """Newest first."""
+    unix_time: float = msgspec.field(default_factory=time.time)

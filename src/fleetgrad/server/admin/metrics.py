@@ -46,6 +46,7 @@ class ReplicaMetrics(Collector):
     archive_lag_entries: int | None
     commit_age_seconds: float
     round_overdue_seconds: float
+    automatic_rollback_age_seconds: float | None
     enrolled_count: int
     revoked_count: int
     evaluated_return: float | None
@@ -111,6 +112,11 @@ class ReplicaMetrics(Collector):
             "1 while commits are paused, by cause.",
             ["cause"],
             [([pause_cause], 1)] if pause_cause else [],
+        )
+        yield _create_gauge(
+            "automatic_rollback_age_seconds",
+            "Time since the learner last rolled the policy back.",
+            self.automatic_rollback_age_seconds,
         )
         yield _create_gauge("enrolled_agents", "Enrolled devices, with revoked ones.", self.enrolled_count)
         yield _create_gauge("revoked_agents", "Revoked devices.", self.revoked_count)

@@ -15,7 +15,8 @@ from prometheus_client import generate_latest
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.admin.device_queries import count_devices
-from fleetgrad.server.admin.documents import ClusterStatus, Dashboard
+from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, TrainingEvent
+from fleetgrad.server.admin.events import EventHistory
 from fleetgrad.server.admin.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.metrics import ReplicaMetrics
 from fleetgrad.server.admin.reader import ArchiveReader
@@ -75,6 +76,8 @@ class Monitor:
         self._evaluator = ReturnEvaluator(config.archive_path)
         self._statistics = RoundStatistics()
         self._statistics_lock = asyncio.Lock()
+        self._events = EventHistory()
+        self._events_lock = asyncio.Lock()
 
     def list_public_routes(self, metrics_token: str) -> list[web.RouteDef]:
         """Labels are the operator's own data, so only a scrape with `metrics_token` gets them."""
@@ -110,6 +113,10 @@ class Monitor:
         async with self._statistics_lock:
             return await self._reader.run_query(self._statistics.update_snapshot)
 
+    async def _update_events(self) -> list[TrainingEvent]:
+        async with self._events_lock:
+            return await self._reader.run_query(self._events.update_events)
+
     async def collect_dashboard(self, has_quorum: bool) -> Dashboard:
         self._evaluator.request_evaluation(includes_history=True)
         status, traffic, statistics = await asyncio.gather(
@@ -127,6 +134,7 @@ class Monitor:
             rounds=statistics.rounds,
             labels=statistics.labels,
             traffic=traffic,
+            events=await self._update_events(),
         )
 
     async def _check_readiness(self) -> tuple[int, bytes]:
@@ -145,6 +153,7 @@ class Monitor:
             self._reader.run_query(count_devices),
             self._reader.run_query(get_commit_unix_time),
         )
+        rollback = next((event for event in await self._update_events() if event.is_automatic), None)
         state, points = self._follower.state, self._evaluator.points
         archive_path = self._config.archive_path
         metrics = ReplicaMetrics(
@@ -157,6 +166,7 @@ class Monitor:
             archive_lag_entries=None if head_index is None else max(head_index - state.head_index, 0),
             commit_age_seconds=max(time.time() - commit_unix_time, 0.0),
             round_overdue_seconds=self._get_overdue_seconds(),
+            automatic_rollback_age_seconds=max(time.time() - rollback.unix_time, 0.0) if rollback else None,
             enrolled_count=device_counts[0],
             revoked_count=device_counts[1],
             evaluated_return=points[-1].evaluated_return if points else None,

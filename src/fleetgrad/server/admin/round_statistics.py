@@ -28,7 +28,7 @@ LabelOutcomes = Counter[tuple[Label, str]]
 class StatisticsSnapshot(NamedTuple):
     rounds: list[RoundSummary]
     labels: list[LabelSummary]
-    """Over `rounds`."""
+    """Over `rounds`, without revoked devices."""
     outcome_totals: Counter[str]
     label_outcome_totals: LabelOutcomes
 
@@ -43,6 +43,8 @@ class RoundStatistics:
         self._device_counts: dict[Label, int] = {}
         self._census_entry_count = -1
         self._next_census_time = 0.0
+        self._revoked_count = 0
+        self._counted_round_count = 0
 
     def _update_census(self, archive: Archive) -> None:
         """Choose the labels to report. This scans all devices, so it runs only after an admin entry."""
@@ -53,8 +55,8 @@ class RoundStatistics:
         archive.agents.verify_agents()
         rows = archive.connection.execute(
             "SELECT key, value, sum(device_count) AS total "
-            "FROM (SELECT labels_json, count(*) AS device_count FROM agents GROUP BY 1), "
-            "json_each(labels_json) "
+            "FROM (SELECT labels_json, count(*) AS device_count FROM agents "
+            "WHERE NOT is_revoked GROUP BY 1), json_each(labels_json) "
             "GROUP BY key, value HAVING total >= ? ORDER BY total DESC, key, value LIMIT ?",
             (MIN_DEVICES_PER_LABEL, MAX_REPORTED_LABEL_COUNT),
         )
@@ -73,7 +75,8 @@ class RoundStatistics:
             outcome = format_outcome(code)
             outcome_counts[outcome] = len(agent_indexes)
             agents = archive.agents.find_agents("agent_index", agent_indexes)
-            for labels_json, count in Counter(agents[i].labels_json for i in agent_indexes).items():
+            label_sets = Counter(agents[i].labels_json for i in agent_indexes if not agents[i].is_revoked)
+            for labels_json, count in label_sets.items():
                 for label in msgspec.json.decode(labels_json).items() & self._device_counts.keys():
                     label_outcomes[label, outcome] += count
         version = body.step.version if body.step else None
@@ -110,10 +113,16 @@ class RoundStatistics:
             self._recent.clear()
         for summary, label_outcomes in reversed(new_rounds):
             self._recent.append((summary, label_outcomes))
-            self._outcome_totals.update(summary.outcome_counts)
-            self._label_outcome_totals.update(label_outcomes)
+            if summary.round_index >= self._counted_round_count:
+                self._outcome_totals.update(summary.outcome_counts)
+                self._label_outcome_totals.update(label_outcomes)
+        self._counted_round_count = end_round
 
     def update_snapshot(self, archive: Archive) -> StatisticsSnapshot:
+        _, revoked_count = archive.agents.count_agents()
+        if revoked_count != self._revoked_count:  # Summarize the rounds again, without the revoked devices.
+            self._revoked_count, self._next_census_time = revoked_count, 0.0
+            self._recent.clear()
         self._update_census(archive)
         self._add_new_rounds(archive)
         counts_by_label: dict[Label, Counter[str]] = {label: Counter() for label in self._device_counts}

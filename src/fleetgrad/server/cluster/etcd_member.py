@@ -51,6 +51,7 @@ _STEADY_POLL_SECONDS = 0.5
 _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 2.0
+_REQUEST_FAILURE_DETAIL = "etcd has not accepted a request yet; the replica's log has the cause"
 
 logger = logging.getLogger(__name__)
 
@@ -86,16 +87,19 @@ class EtcdMember:
         self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
 
     async def run(self) -> None:
+        logged_message = ""
         while True:
             try:
                 state, detail = await self._run_step()
+                message = f"state={state} {detail}"
             except (FleetgradError, OSError) as error:
                 if isinstance(error, CorruptLogError):
                     self._verifier.set_state(DatabaseState.DAMAGED)
                 state = ReplicaState.CATCHING_UP if self._process.is_running else ReplicaState.WAITING
-                detail = str(error)
-            if (state, detail) != (self.report.state, self.report.detail):
-                logger.info("state=%s %s", state, detail)
+                detail = _REQUEST_FAILURE_DETAIL if isinstance(error, EtcdError) else str(error)
+                message = f"state={state} {error}"
+            if message != logged_message:
+                logger.info("%s", logged_message := message)
             self.report = replace(
                 self.report, state=state, detail=detail, database_state=self._verifier.state
             )

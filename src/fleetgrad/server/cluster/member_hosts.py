@@ -10,9 +10,10 @@ from collections.abc import Sequence
 from urllib.parse import urlsplit
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.errors import FleetgradError
 from fleetgrad.server.cluster.membership import format_peer_url
 from fleetgrad.server.cluster.reports import EtcdRole, ReplicaReport
-from fleetgrad.storage.etcd_client import EtcdClient, EtcdError
+from fleetgrad.storage.etcd_client import EtcdClient
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +31,7 @@ def _may_be_in_service(name: str, peers: Sequence[ReplicaReport]) -> bool:
 async def replace_unresolvable_urls(
     etcd: EtcdClient, config: ReplicaConfig, peers: Sequence[ReplicaReport]
 ) -> None:
-    """Raises EtcdError if such a member may be in service: the quorum could depend on its URL."""
+    """Raises FleetgradError if such a member may be in service: the quorum could depend on its URL."""
     for member in await etcd.list_members():
         url = urlsplit(member.peer_urls[0])
         if url.scheme != "https" or member.is_learner or member.name not in (p.name for p in config.peers):
@@ -40,7 +41,7 @@ async def replace_unresolvable_urls(
         except OSError as error:
             cause = f"host={url.hostname} of {member.name} does not resolve on this machine: {error}"
             if _may_be_in_service(member.name, peers):
-                raise EtcdError(f"cannot rejoin: {cause}") from error
+                raise FleetgradError(f"cannot rejoin: {cause}") from error
             logger.warning("%s; etcd does not contact that member until it runs again", cause)
             await etcd.set_peer_url(member.id, _format_placeholder_url(member.name))
 

@@ -1,4 +1,6 @@
-// Building blocks of the page. Strings only ever become text nodes, never markup.
+// Line and bar charts in SVG.
+
+import { createElement, updateChildren } from "./dom.js";
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const CHART_HEIGHT = 220;
@@ -7,32 +9,11 @@ const MARGIN = { top: 10, right: 10, bottom: 24, left: 44 };
 const axisFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
 const getChartWidth = (container) => Math.max(container.clientWidth, MIN_CHART_WIDTH);
 
-export function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  if (className) element.className = className;
-  element.append(...children);
-  return element;
-}
-
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS(SVG_NAMESPACE, tag);
   for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
   shape.append(...children);
   return shape;
-}
-
-export function drawPlaceholder(container, text) {
-  container.replaceChildren(createElement("div", "empty", text));
-}
-
-export function drawTable(container, headings, rows, placeholder) {
-  if (rows.length === 0) return drawPlaceholder(container, placeholder);
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  const { scrollTop, scrollLeft } = container;
-  container.replaceChildren(
-    createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row))),
-  );
-  container.scrollTo(scrollLeft, scrollTop);
 }
 
 /** Return evenly spaced round numbers that cover [low, high]. */
@@ -45,8 +26,8 @@ function computeTicks(low, high) {
   return Array.from({ length: tickCount }, (_, index) => (first + index) * step);
 }
 
-/** Draw the axes and the legend. Return the SVG element and the scales from data to pixels. */
-function drawFrame(container, { description, legend, xRange, yRange, formatX }) {
+/** Return an SVG element with the axes, and the scales from data to pixels. */
+function createFrame(container, { description, xRange, yRange, formatX }) {
   const width = getChartWidth(container);
   const ticks = computeTicks(...yRange);
   const createScale = (low, high, start, end) => (value) => start + ((value - low) / (high - low || 1)) * (end - start);
@@ -66,20 +47,26 @@ function drawFrame(container, { description, legend, xRange, yRange, formatX }) 
     const anchor = index === 0 ? "start" : index === intervalCount ? "end" : "middle";
     svg.append(createShape("text", { x: scaleX(x), y: CHART_HEIGHT - 6, "text-anchor": anchor }, formatX(x)));
   }
-  const keys = legend.map(({ name, color }) => createElement("span", "", createElement("i", color), name));
-  container.replaceChildren(svg, createElement("div", "legend", ...keys));
   return { svg, scaleX, scaleY };
 }
 
-/** `series` have {name, color, points: [x, y, tooltip][]}. `reference` is {name, color, value}, or absent. */
-export function drawLineChart(container, { description, series, reference, includesZero, formatX }) {
+function createLegend(legend) {
+  const keys = legend.map(({ name, color }) => createElement("span", "", createElement("i", color), name));
+  return createElement("div", "legend", ...keys);
+}
+
+/**
+ * `series` have {name, color, points: [x, y, tooltip][]}. `reference` is {name, color, value}, or absent.
+ * `markers` are vertical lines, and have {name, color, x, tooltip}.
+ */
+export function drawLineChart(container, { description, series, reference, markers = [], includesZero, formatX }) {
   const points = series.flatMap((line) => line.points);
   const getRange = (values) => [Math.min(...values), Math.max(...values)];
-  const xRange = getRange(points.map(([x]) => x));
+  const xRange = getRange([...points.map(([x]) => x), ...markers.map(({ x }) => x)]);
   const extraValues = [...(reference ? [reference.value] : []), ...(includesZero ? [0] : [])];
   const yRange = getRange([...points.map(([, y]) => y), ...extraValues]);
-  const legend = reference ? [...series, reference] : series;
-  const { svg, scaleX, scaleY } = drawFrame(container, { description, legend, xRange, yRange, formatX });
+  const legend = [...series, ...(reference ? [reference] : []), ...new Map(markers.map((marker) => [marker.name, marker])).values()];
+  const { svg, scaleX, scaleY } = createFrame(container, { description, xRange, yRange, formatX });
   if (reference) {
     const y = scaleY(reference.value);
     const span = { x1: MARGIN.left, x2: getChartWidth(container) - MARGIN.right, y1: y, y2: y };
@@ -94,14 +81,18 @@ export function drawLineChart(container, { description, series, reference, inclu
       svg.append(createShape("circle", { class: color, cx, cy, ...attributes }, tooltip));
     });
   }
+  for (const { color, x, tooltip } of markers) {
+    const span = { x1: scaleX(x), x2: scaleX(x), y1: MARGIN.top, y2: CHART_HEIGHT - MARGIN.bottom };
+    svg.append(createShape("line", { class: `series marker ${color}`, ...span }, createShape("title", {}, tooltip)));
+  }
+  updateChildren(container, svg, createLegend(legend));
 }
 
 /** `bars` have {values, isShaded, tooltip}, with one value per entry of `legend`. */
 export function drawStackedBars(container, { description, legend, bars, formatX }) {
   const highestTotal = Math.max(...bars.map((bar) => bar.values.reduce((total, value) => total + value)));
-  const { svg, scaleX, scaleY } = drawFrame(container, {
+  const { svg, scaleX, scaleY } = createFrame(container, {
     description,
-    legend,
     xRange: [0, bars.length],
     yRange: [0, highestTotal],
     formatX: (x) => formatX(Math.min(Math.floor(x), bars.length - 1)),
@@ -122,4 +113,5 @@ export function drawStackedBars(container, { description, legend, bars, formatX 
     });
     svg.append(group);
   });
+  updateChildren(container, svg, createLegend(legend));
 }

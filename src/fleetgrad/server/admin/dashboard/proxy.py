@@ -3,9 +3,10 @@
 Every path starts with a random token, which keeps out other local users and other web sites.
 """
 
+import contextlib
 import hmac
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
@@ -13,14 +14,13 @@ from importlib.resources import files
 import msgspec
 
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.admin.documents import Dashboard
 
 _HOST = "127.0.0.1"
+_SCRIPT_NAMES = ("charts", "dashboard", "dom", "format", "health", "panels")
 _ASSETS = {
     "": ("index.html", "text/html"),
     "dashboard.css": ("dashboard.css", "text/css"),
-    "dashboard.js": ("dashboard.js", "text/javascript"),
-    "charts.js": ("charts.js", "text/javascript"),
+    **{f"{name}.js": (f"{name}.js", "text/javascript") for name in _SCRIPT_NAMES},
 }
 _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'",
@@ -31,27 +31,31 @@ _HEADERS = {
 
 
 class DashboardProxy(ThreadingHTTPServer):
-    def __init__(self, get_dashboard: Callable[[], Dashboard], port: int = 0) -> None:
+    def __init__(self, queries: Mapping[str, Callable[[], object]], port: int = 0) -> None:
+        """`queries` return the documents that the page polls, by path."""
         try:
             super().__init__((_HOST, port), _RequestHandler)
         except OSError as error:
             raise FleetgradError(f"cannot listen on {_HOST} port={port}: {error}") from error
-        self._get_dashboard = get_dashboard
-        self._prefix = f"/{secrets.token_urlsafe(18)}/"
-        self.url = f"http://{_HOST}:{self.server_port}{self._prefix}"
+        self._queries = queries
+        self._prefix = f"/{secrets.token_urlsafe(18)}"
+        self.url = f"http://{_HOST}:{self.server_port}{self._prefix}/"
 
     def create_response(self, path: str) -> tuple[HTTPStatus, str, bytes]:
         """Return (status, content_type, body)."""
-        prefix, name = path[: len(self._prefix)], path[len(self._prefix) :]
+        prefix, suffix = path[: len(self._prefix)], path[len(self._prefix) :]
         if not hmac.compare_digest(prefix.encode(), self._prefix.encode()):
             return HTTPStatus.FORBIDDEN, "text/plain", b"open the URL that `fleetgrad dashboard` printed"
+        if not suffix:  # The page's relative URLs need the trailing slash.
+            return HTTPStatus.FOUND, "text/plain", b""
+        name = suffix.removeprefix("/")
         if name in _ASSETS:
             file_name, content_type = _ASSETS[name]
             return HTTPStatus.OK, content_type, files(__package__).joinpath(file_name).read_bytes()
-        if name != "data":
+        if name not in self._queries:
             return HTTPStatus.NOT_FOUND, "text/plain", b"not found"
         try:
-            return HTTPStatus.OK, "application/json", msgspec.json.encode(self._get_dashboard())
+            return HTTPStatus.OK, "application/json", msgspec.json.encode(self._queries[name]())
         except FleetgradError as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, "text/plain", str(error).encode()
 
@@ -61,13 +65,17 @@ class _RequestHandler(BaseHTTPRequestHandler):
     timeout = 30
 
     def do_GET(self) -> None:
-        status, content_type, body = self.server.create_response(self.path)
+        path = self.path.partition("?")[0]
+        status, content_type, body = self.server.create_response(path)
         self.send_response(status)
+        if status is HTTPStatus.FOUND:
+            self.send_header("Location", f"{path}/")
         content_headers = {"Content-Type": f"{content_type}; charset=utf-8", "Content-Length": str(len(body))}
         for name, value in (_HEADERS | content_headers).items():
             self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(body)
+        with contextlib.suppress(ConnectionError):  # The page abandons a slow request.
+            self.end_headers()
+            self.wfile.write(body)
 
     def log_message(self, format: str, *arguments: object) -> None:
         """Log nothing: each request line holds the token."""

@@ -1,0 +1,253 @@
+// The figures, charts and tables of a `documents.Dashboard` and of `documents.Suspects`.
+
+import { drawLineChart, drawStackedBars } from "./charts.js";
+import { createCaptioned, createElement, drawPlaceholder, drawTable, getElement, updateChildren } from "./dom.js";
+import { formatCount, formatDate, formatDevices, formatDuration, formatName, formatPercent, formatTime } from "./format.js";
+import { computeFilteredLowerBound, computeShare, countDecided, countOutcome, findCurrentGain, sumValues } from "./health.js";
+
+const MAX_TRAFFIC_SAMPLES = 150;
+const TRAFFIC_AVERAGE_SAMPLES = 15;
+const VERSION_ROW_COUNT = 7;
+const OUTCOMES = [
+  { name: "applied", color: "blue" },
+  { name: "filtered", color: "red" },
+  { name: "stale", color: "amber" },
+  { name: "superseded", color: "violet" },
+];
+const EVENT_MARKERS = {
+  rollback: { name: "rollback", color: "red" },
+  update: { name: "job update", color: "violet" },
+  rollout: { name: "rollout", color: "amber" },
+};
+
+const trafficSamples = [];
+
+const countOutcomes = (summary, outcomes) => outcomes.map(({ name }) => countOutcome([summary], name));
+const formatAction = ({ action, is_automatic: isAutomatic }) => (isAutomatic ? "automatic " : "") + (EVENT_MARKERS[action]?.name ?? action);
+
+function describeRounds(rounds) {
+  const versions = rounds.filter((round) => round.version).map((round) => formatCount(round.version));
+  return versions.length > 0 ? `versions ${versions[0]} to ${versions.at(-1)}` : `the last ${rounds.length} rounds`;
+}
+
+/** Divide the bytes by the agent-hours of the same samples, since the number of agents changes. */
+function formatAgentTraffic(timeScale) {
+  const byteCount = sumValues(trafficSamples.map(({ received, sent, seconds }) => (received + sent) * seconds));
+  const agentHours = (sumValues(trafficSamples.map(({ activeCount, seconds }) => activeCount * seconds)) * timeScale) / 3600;
+  return agentHours > 0 && trafficSamples.at(-1).activeCount > 0 ? `${(byteCount / 1000 / agentHours).toFixed(0)} KB` : "–";
+}
+
+function drawFigures(dashboard) {
+  const { status, rounds } = dashboard;
+  const { version, gain } = findCurrentGain(dashboard) ?? { version: status.version, gain: null };
+  const figures = [
+    ["Version", formatCount(status.version), `round ${formatCount(status.round_index)} is open`],
+    ["Commit age", formatDuration(status.commit_age_seconds), `rounds of ${formatDuration(dashboard.round_wall_seconds)}`],
+    [
+      "Gain over thermostat",
+      gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`,
+      `version ${formatCount(version)}${gain === null ? " is not evaluated yet" : ""}`,
+    ],
+    ["Active agents", formatCount(status.active_count), `of ${formatCount(status.enrolled_count - status.revoked_count)} enrolled`],
+    ["Acceptance", countDecided(rounds) ? formatPercent(computeShare(rounds, "applied")) : "–", describeRounds(rounds)],
+    ["Traffic", formatAgentTraffic(dashboard.time_scale), "per active agent-hour"],
+  ];
+  updateChildren(
+    getElement("figures"),
+    ...figures.map(([title, value, caption]) =>
+      createElement(
+        "div",
+        "card",
+        createElement("span", "muted", title),
+        createElement("strong", value.length > 10 ? "long" : "", value),
+        createElement("span", "muted", caption),
+      ),
+    ),
+  );
+}
+
+function drawReturns({ returns, events, thermostat_return: thermostatReturn }) {
+  const container = getElement("return-chart");
+  if (returns.length === 0) return drawPlaceholder(container, "No version is evaluated yet");
+  const points = returns.map(({ unix_time: time, evaluated_return: value, version }) => [
+    time,
+    value,
+    `version ${version}: ${value.toFixed(3)}`,
+  ]);
+  drawLineChart(container, {
+    description: "Evaluated return over time",
+    series: [{ name: `version ${formatCount(returns.at(-1).version)}: ${points.at(-1)[1].toFixed(2)}`, color: "blue", points }],
+    reference: { name: `thermostat: ${thermostatReturn.toFixed(2)}`, color: "grey", value: thermostatReturn },
+    markers: events
+      .filter(({ action, unix_time: time }) => action in EVENT_MARKERS && time >= points[0][0])
+      .map((event) => ({ ...EVENT_MARKERS[event.action], x: event.unix_time, tooltip: `${formatAction(event)}: ${event.details}` })),
+    formatX: points.at(-1)[0] - points[0][0] > 2 * 86400 ? formatDate : formatTime,
+  });
+}
+
+function getReplicaColor({ state, detail }, hasQuorum) {
+  if (state === "unreachable" || state === "no_quorum") return "red";
+  return state === "serving" && !detail && hasQuorum ? "green" : "amber";
+}
+
+function describeRole({ name, state }, leader) {
+  if (state === "unreachable") return "does not answer";
+  if (state !== "serving") return "not fully serving";
+  return name === leader ? "active learner" : "standby";
+}
+
+function drawReplicas({ status }) {
+  const rows = status.replicas.map((replica) => [
+    replica.name,
+    createCaptioned(replica.name, replica.detail || describeRole(replica, status.leader)),
+    createElement("span", `badge ${getReplicaColor(replica, status.has_quorum)}`, formatName(replica.state)),
+    replica.lag_entries === null ? "–" : formatCount(replica.lag_entries),
+    formatCount(replica.pending_agent_count),
+  ]);
+  drawTable(getElement("replicas"), ["Replica", "State", "Lag", "Pending"], rows);
+}
+
+function drawOutcomes({ rounds }) {
+  const container = getElement("outcome-chart");
+  if (rounds.length === 0) return drawPlaceholder(container, "No round has closed yet");
+  const bars = rounds.map((round) => {
+    const values = countOutcomes(round, OUTCOMES);
+    const counts = OUTCOMES.map(({ name }, index) => `${values[index]} ${name}`).join(", ");
+    return { values, isShaded: !round.version, tooltip: `round ${round.round_index}: ${round.pause_reason || counts}` };
+  });
+  const formatX = (index) => `round ${formatCount(rounds[index].round_index)}`;
+  drawStackedBars(container, { description: "Outcomes per round", legend: OUTCOMES, bars, formatX });
+}
+
+function drawVersions({ rounds, events, version_lag_limit: lagLimit }) {
+  const steps = rounds.filter((round) => round.version);
+  // An event from before `rounds` would follow versions that are not listed.
+  const recentEvents = events.filter((event) => event.version && event.unix_time >= (rounds[0]?.unix_time ?? 0));
+  const rows = [
+    ...steps.map((round) => [round, formatCount(round.version), countOutcomes(round, OUTCOMES.slice(0, 3)).map(formatCount)]),
+    ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), ["–", "–", "–"]]),
+  ]
+    .map(([{ version, unix_time: time }, title, counts]) => [version, title, formatTime(time), ...counts])
+    .sort(([first], [second]) => second - first)
+    .slice(0, VERSION_ROW_COUNT);
+  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale"];
+  const placeholder = "No version in recent rounds";
+  drawTable(getElement("versions"), headings, rows, placeholder);
+  if (steps.length === 0) return drawPlaceholder(getElement("lag-chart"), placeholder);
+  const listPoints = (field) => steps.map((round) => [round.round_index, round[field], `version ${round.version}: ${round[field]}`]);
+  drawLineChart(getElement("lag-chart"), {
+    description: "Version lag per round",
+    series: [
+      { name: "median", color: "blue", points: listPoints("median_version_lag") },
+      { name: "maximum", color: "violet", points: listPoints("max_version_lag") },
+    ],
+    reference: { name: `limit ${lagLimit}`, color: "grey", value: lagLimit },
+    includesZero: true,
+    formatX: (x) => `round ${formatCount(Math.round(x))}`,
+  });
+}
+
+function drawEvents({ events }) {
+  const rows = events.map((event) => [
+    event.index,
+    createCaptioned(formatAction(event), event.details),
+    createCaptioned(formatTime(event.unix_time), formatDate(event.unix_time)),
+  ]);
+  drawTable(getElement("events"), ["Change", "Committed"], rows, "No change is reported");
+}
+
+function drawLabels({ labels, rounds }) {
+  const fleetShare = computeShare(rounds, "filtered");
+  const rows = labels
+    .map((label) => [label, computeFilteredLowerBound(label)])
+    .sort(([, first], [, second]) => second - first)
+    .map(([label, lowerBound]) => [
+      `${label.key}=${label.value}`,
+      createElement("span", "", createElement("span", "muted", `${label.key} `), label.value),
+      createElement("span", lowerBound > fleetShare ? "badge red" : "", formatPercent(lowerBound)),
+      ...["filtered", "stale"].map((name) => formatPercent(computeShare([label], name))),
+      ...[countDecided([label]), label.device_count].map(formatCount),
+    ]);
+  const headings = ["Label", "Filtered at least", "Filtered", "Stale", "Submissions", "Devices"];
+  drawTable(getElement("labels"), headings, rows, "No label is shared by five or more devices");
+  updateChildren(getElement("label-rounds"), new Text(describeRounds(rounds)));
+}
+
+export function drawSuspects(suspects) {
+  const container = getElement("suspects");
+  const groups = [
+    ["Sensor faults", suspects?.sensor_faults, suspects?.sensor_fault_count],
+    ["Silent", suspects?.silent, suspects?.silent_count],
+  ].filter(([, , count]) => count);
+  const lines = groups.map(([title, devices, count]) => createElement("p", "", `${title}: ${formatDevices(devices, count)}`));
+  updateChildren(getElement("device-faults"), ...lines);
+  if (!suspects) return drawPlaceholder(container, "No replica has supplied the list");
+  const rows = suspects.agents
+    .filter((agent) => agent.is_suspect)
+    .map((agent) => [
+      agent.name,
+      createCaptioned(agent.name, (agent.is_quarantined ? "Quarantined. " : "") + agent.evidence),
+      agent.score.toFixed(1),
+      `${formatCount(agent.refused_count)} of ${formatCount(agent.submission_count)}`,
+    ]);
+  const headings = [`Device (${rows.length} of ${formatCount(suspects.suspect_count)})`, "Score", "Refused"];
+  drawTable(container, headings, rows, "No device has significant evidence against it");
+}
+
+function drawRequests({ traffic }) {
+  const counts = new Map();
+  for (const [result, count] of traffic.flatMap((worker) => Object.entries(worker.request_counts))) {
+    counts.set(result, (counts.get(result) ?? 0) + count);
+  }
+  const totalCount = sumValues([...counts.values()]);
+  const rows = [...counts]
+    .sort((first, second) => second[1] - first[1])
+    .map(([result, count]) => [result, formatName(result.replace("_", ": ")), formatCount(count), formatPercent(count / totalCount)]);
+  drawTable(getElement("requests"), ["Result", "Requests", "Share"], rows, "No agent has connected yet");
+}
+
+/** Difference each worker's totals, so that a restarted or unreachable worker causes no spike. */
+export function recordTraffic({ traffic: workers, status }, { traffic: previousWorkers }, elapsedSeconds) {
+  if (elapsedSeconds <= 0) return;
+  const computeRate = (field) =>
+    sumValues(
+      workers.map((worker) => {
+        const previous = previousWorkers.find(({ name }) => name === worker.name) ?? worker;
+        return Math.max(worker[field] - previous[field], 0) / elapsedSeconds;
+      }),
+    );
+  trafficSamples.push({
+    time: Date.now() / 1000,
+    seconds: elapsedSeconds,
+    activeCount: status.active_count,
+    received: computeRate("bytes_received"),
+    sent: computeRate("bytes_sent"),
+  });
+  if (trafficSamples.length > MAX_TRAFFIC_SAMPLES) trafficSamples.shift();
+}
+
+function drawTraffic() {
+  const container = getElement("traffic-chart");
+  if (trafficSamples.length === 0) return drawPlaceholder(container, "Measuring");
+  // Agents send just before a round closes, so single samples alternate between bursts and silence.
+  const listPoints = (field) =>
+    trafficSamples.map(({ time }, index) => {
+      const samples = trafficSamples.slice(Math.max(index + 1 - TRAFFIC_AVERAGE_SAMPLES, 0), index + 1);
+      const rate = Math.round(sumValues(samples.map((sample) => sample[field])) / samples.length);
+      return [time, rate, `${formatCount(rate)} bytes per second`];
+    });
+  drawLineChart(container, {
+    description: "Agent traffic over time",
+    series: [
+      { name: "from agents", color: "blue", points: listPoints("received") },
+      { name: "to agents", color: "green", points: listPoints("sent") },
+    ],
+    includesZero: true,
+    formatX: formatTime,
+  });
+}
+
+export function drawPanels(dashboard) {
+  const panels = [drawFigures, drawReturns, drawReplicas, drawOutcomes, drawVersions, drawEvents, drawLabels, drawRequests, drawTraffic];
+  for (const drawPanel of panels) drawPanel(dashboard);
+}
