@@ -318,3 +318,16 @@ def test_malformed_request_to_the_metrics_port_is_not_logged(admin, cluster):
     assert not any(
         "Content-Length" in log.read_text() for log in cluster.layout.directory.glob("*/replica.log")
     )
+
+
+def test_quarantine_and_release_are_reversible_and_shown(run, admin):
+    device = enrol_wire_device(admin, "quarantined")
+    commit_version(admin, device)
+    assert run("agents", "quarantine", "quarantined")["quarantined_count"] == 1
+    device.wait_for_outcome(device.create_submission(admin.get_status().version))
+    assert run("agents", "outcomes", "quarantined")[0]["rule"] == "quarantine"
+    assert [device["name"] for device in run("agents", "list", "--quarantined")] == ["quarantined"]
+    agents = run("agents", "suspects", "--limit", 100)["agents"]
+    assert [agent["name"] for agent in agents if agent["is_quarantined"]] == ["quarantined"]
+    assert run("agents", "release", "quarantined")["released_count"] == 1
+    commit_version(admin, device)

@@ -19,7 +19,8 @@ from fleetgrad.cli.admin_options import (
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.tables import read_table
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin.api import MAX_PAGE_SIZE
+from fleetgrad.server.admin.api import MAX_PAGE_SIZE, SUSPECT_HISTORY_HOURS
+from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.enrolment import enrol_from_file, parse_public_key, rotate_device_key
 from fleetgrad.server.admin_client import AdminClient
 
@@ -28,6 +29,8 @@ _RECENT_OUTCOME_COUNT = 100
 application = create_application("Enrol, inspect and revoke devices.")
 
 NameArgument = Annotated[str, typer.Argument(help="The device's name.")]
+NamesArgument = Annotated[list[str] | None, typer.Argument(help="The devices' names.")]
+FileOption = Annotated[Path | None, typer.Option(help="CSV with a name column.")]
 LabelOption = Annotated[
     list[str] | None, typer.Option("--label", help="key=value. A device must have all given labels.")
 ]
@@ -82,15 +85,21 @@ def enrol_devices(
 def list_devices(
     label: LabelOption = None,
     revoked: Annotated[bool, typer.Option("--revoked", help="Only revoked devices.")] = False,
+    quarantined: Annotated[bool, typer.Option("--quarantined", help="Only quarantined devices.")] = False,
     limit: Annotated[int, typer.Option(min=1, max=10**9, help="The most devices to print.")] = 100,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """List devices in order of enrolment. --json adds their keys."""
     page_size = min(limit + 1, MAX_PAGE_SIZE)
-    devices = AdminClient(directory).iterate_devices(parse_assignments(label), revoked, page_size)
+    devices = AdminClient(directory).iterate_devices(
+        parse_assignments(label), revoked, page_size, quarantined
+    )
     page = list(islice(devices, limit))
-    rows = [{"name": d.name, "is_revoked": d.is_revoked, "labels": d.labels} for d in page]
+    rows = [
+        {"name": d.name, "is_revoked": d.is_revoked, "is_quarantined": d.is_quarantined, "labels": d.labels}
+        for d in page
+    ]
     print_result(page if as_json else rows, as_json)
     if next(devices, None):
         typer.echo(f"more devices match; raise --limit={limit}", err=True)
@@ -119,33 +128,94 @@ def list_outcomes(
     as_json: JsonOption = False,
 ) -> None:
     """List what the rounds decided about a device's submissions, newest first."""
-    print_result(AdminClient(directory).list_outcomes(name, limit), as_json)
+    outcomes = AdminClient(directory).list_outcomes(name, limit)
+    print_result(outcomes if as_json else list(map(msgspec.structs.asdict, outcomes)), as_json)
+
+
+@application.command("suspects")
+def list_suspects(
+    limit: LimitOption = 20,
+    hours: Annotated[float, typer.Option(help="The fleet hours to examine.")] = SUSPECT_HISTORY_HOURS,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Rank devices by how unusual their gradients are, and list the faulty and the silent ones."""
+    suspects = msgspec.to_builtins(AdminClient(directory).list_suspects(limit, hours))
+    if not as_json:
+        columns = ("name", "score", "is_suspect", "is_quarantined", "evidence")
+        suspects["agents"] = [{column: agent[column] for column in columns} for agent in suspects["agents"]]
+    print_result(suspects, as_json)
+
+
+def _select_devices(
+    client: AdminClient, names: list[str] | None, label: list[str] | None, file: Path | None
+) -> list[DeviceRecord]:
+    if sum(map(bool, (names, label, file))) != 1:
+        raise InputError("select devices in exactly one way: by names, by --label or by --file")
+    if label:
+        devices = {device.name: device for device in client.iterate_devices(parse_assignments(label))}
+    else:
+        names = read_table(file, ["name"]).columns["name"] if file else names or []
+        devices = client.find_devices(names)
+        if unknown_names := set(names).difference(devices):
+            raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was changed")
+    if not devices:
+        raise InputError(f"no device matches {label or file}")
+    return list(devices.values())
+
+
+@application.command("quarantine")
+def quarantine_devices(
+    names: NamesArgument = None,
+    label: LabelOption = None,
+    file: FileOption = None,
+    reason: ReasonOption = "",
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Refuse the submissions of devices until they are released. They still get every policy."""
+    client = AdminClient(directory)
+    devices = _select_devices(client, names, label, file)
+    client.set_quarantine([device.name for device in devices], is_release=False, reason=reason)
+    old_count = sum(device.is_quarantined for device in devices)
+    print_result(
+        {"quarantined_count": len(devices) - old_count, "already_quarantined_count": old_count}, as_json
+    )
+
+
+@application.command("release")
+def release_devices(
+    names: NamesArgument = None,
+    label: LabelOption = None,
+    file: FileOption = None,
+    reason: ReasonOption = "",
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """End the quarantine of devices. A revoked device stays revoked."""
+    client = AdminClient(directory)
+    devices = _select_devices(client, names, label, file)
+    names = [device.name for device in devices if device.is_quarantined]
+    client.set_quarantine(names, is_release=True, reason=reason)
+    counts = {"released_count": len(names), "not_quarantined_count": len(devices) - len(names)}
+    print_result(counts | {"still_revoked_count": sum(device.is_revoked for device in devices)}, as_json)
 
 
 @application.command("revoke")
 def revoke_devices(
-    names: Annotated[list[str] | None, typer.Argument(help="The devices' names.")] = None,
+    names: NamesArgument = None,
     label: LabelOption = None,
-    file: Annotated[Path | None, typer.Option(help="CSV with a name column.")] = None,
+    file: FileOption = None,
     reason: ReasonOption = "",
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Revoke devices permanently. Their pending submissions are never applied."""
-    if sum(map(bool, (names, label, file))) != 1:
-        raise InputError("select devices in exactly one way: by names, by --label or by --file")
     client = AdminClient(directory)
-    if label:
-        names = [device.name for device in client.iterate_devices(parse_assignments(label))]
-    else:
-        names = read_table(file, ["name"]).columns["name"] if file else names or []
-        if unknown_names := set(names).difference(client.find_devices(names)):
-            raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was revoked")
-    if not names:
-        raise InputError(f"no device matches {label or file}")
+    names = [device.name for device in _select_devices(client, names, label, file)]
     revoked_count = client.revoke_devices(names, reason)
     print_result(
-        {"revoked_count": revoked_count, "already_revoked_count": max(len(set(names)) - revoked_count, 0)},
+        {"revoked_count": revoked_count, "already_revoked_count": max(len(names) - revoked_count, 0)},
         as_json,
     )
 

@@ -81,6 +81,8 @@ class Round(_Record, frozen=True, tag="round"):
     """Fleet seconds from this entry's creation to the close of the next round."""
     diagnostics: dict[str, float]
     forecast: Forecast | None = None
+    diagnosis: bytes = b""
+    """For operators, in the format of `coordinator.diagnosis`."""
 
 
 class Device(_Record, frozen=True):
@@ -97,6 +99,16 @@ class Enrolment(_Record, frozen=True, tag="enrolment"):
 
 class Revocation(_Record, frozen=True, tag="revocation"):
     agent_indexes: list[int]
+    reason: str = ""
+
+
+class Quarantine(_Record, frozen=True, tag="quarantine"):
+    """Refuses the devices' submissions until a release. They are still served every version."""
+
+    agent_indexes: list[int]
+    is_release: bool
+    previous_index: int
+    """Of the previous entry of this kind, or 0."""
     reason: str = ""
 
 
@@ -150,6 +162,7 @@ EntryBody = (
     | Round
     | Enrolment
     | Revocation
+    | Quarantine
     | OperatorPause
     | Rollback
     | Reconfiguration

@@ -13,6 +13,7 @@ import heapq
 import hmac
 import math
 from collections import Counter
+from collections.abc import Iterable
 from contextlib import closing
 from functools import lru_cache
 
@@ -80,6 +81,9 @@ class Gateway:
     def has_session(self, agent_id: int) -> bool:
         """Return False if `receive` would have to look up the agent and derive its keys."""
         return agent_id in self._sessions
+
+    def list_sessions(self) -> Iterable[Session]:
+        return self._sessions.list_sessions()
 
     def receive(
         self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False

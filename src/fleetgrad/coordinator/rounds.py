@@ -12,6 +12,7 @@ from scipy.special import bdtrc
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.diagnosis import encode_diagnosis
 from fleetgrad.coordinator.entries import Forecast, Round, Step
 from fleetgrad.coordinator.manifest import ManifestRecord, encode_manifest
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate
@@ -38,6 +39,7 @@ class Selection:
     rows: list[Candidate]
     """The oldest usable submission of each agent that has a slot."""
     stale: list[Candidate]
+    """Refused without the learner. It includes the submissions of quarantined agents."""
     excess: list[Candidate]
     """Usable submissions that are left out, so that agents who stay online cannot dominate a small fleet."""
     adversary_bound: int
@@ -108,6 +110,7 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
     decided_keys = committed.find_decided_keys(keys)
     undecided_keys = [key for key in keys if key not in decided_keys]
     revoked = committed.find_revoked({agent_index for agent_index, _ in undecided_keys})
+    quarantined = committed.list_quarantined()
     rows: dict[int, Candidate] = {}
     stale: list[Candidate] = []
     stale_counts: Counter[int] = Counter()
@@ -116,7 +119,8 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
         agent_index = candidate.agent_index
         if agent_index in revoked or candidate.base_version > state.version:
             continue
-        if candidate.base_version >= state.min_base_version and candidate.gradient:
+        is_usable = candidate.base_version >= state.min_base_version and candidate.gradient
+        if is_usable and agent_index not in quarantined:
             rows.setdefault(agent_index, candidate)
         elif stale_counts[agent_index] < MAX_PENDING_PER_AGENT:
             stale_counts[agent_index] += 1
@@ -188,7 +192,12 @@ def compute_round(
     """Like `close_round`, for a caller that can wait for more candidates."""
     state = committed.state
     selection = select_candidates(committed, candidates)
-    decisions = [(candidate, OutcomeCode.STALE) for candidate in selection.stale]
+    quarantined = committed.list_quarantined()
+    decisions = [
+        (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else OutcomeCode.STALE)
+        for candidate in selection.stale
+    ]
+    decided_result = None
     # Slots that were this sparsely used stay closed: open ones would add more to 2f + 1 than to the rows.
     consumes_slots = selection.participation <= 2 * state.config.max_adversary_fraction
     step, result, diagnostics, shortage = None, None, {}, ""
@@ -197,9 +206,8 @@ def compute_round(
     else:
         pause_reason = shortage = _find_shortage_before_filter(state, selection)
     if not pause_reason:
-        result = learner.compute_step(
-            create_step_context(committed), create_gradient_batch(state.spec, selection)
-        )
+        batch = create_gradient_batch(state.spec, selection)
+        result = learner.compute_step(create_step_context(committed), batch)
         diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
         shortage = _find_shortage_after_filter(state, selection, result)
         pause_reason = shortage or result.pause_reason
@@ -208,6 +216,7 @@ def compute_round(
         consumes_slots = not pause_reason or state.slot_span.slot_probability == 1
         accepted_code = OutcomeCode.SUPERSEDED if pause_reason else OutcomeCode.APPLIED
         if consumes_slots:
+            decided_result = replace(result, rows=batch.gradients) if result.rows is None else result
             codes = [accepted_code if accepted else OutcomeCode.FILTERED for accepted in result.accepted]
             decisions += zip(selection.rows, codes, strict=True)
             decisions += [(candidate, OutcomeCode.SUPERSEDED) for candidate in selection.excess]
@@ -231,5 +240,6 @@ def compute_round(
         next_close_seconds=state.config.round_seconds,
         diagnostics=diagnostics,
         forecast=forecast,
+        diagnosis=encode_diagnosis(state, decisions, selection.rows, decided_result),
     )
     return RoundResult(body, has_too_few_rows=bool(shortage), step_result=result)

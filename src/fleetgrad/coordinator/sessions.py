@@ -4,9 +4,11 @@ None of this is needed for safety. At-most-once application rests on the committ
 """
 
 from collections import OrderedDict
+from collections.abc import Iterable
 
 from fleetgrad.coordinator.committed import AgentRecord, CommittedState
 from fleetgrad.protocol.envelope import EnvelopeError, SessionKeys, derive_public_key
+from fleetgrad.protocol.messages import DeviceFault
 
 MAX_SESSIONS = 250_000
 REPLAY_WINDOW_SIZE = 64
@@ -22,6 +24,8 @@ class Session:
         "_tokens",
         "agent_id",
         "agent_index",
+        "fault",
+        "fetch_time",
         "highest_counter",
         "is_revoked",
         "keys",
@@ -34,6 +38,9 @@ class Session:
         self.agent_index = record.agent_index
         self.is_revoked = record.is_revoked
         self.keys = keys
+        self.fault = DeviceFault.NONE
+        """What the device reported with its fetch at `fetch_time`."""
+        self.fetch_time = float("-inf")
         self.highest_counter = 0
         self.next_refusal_time = float("-inf")
         """Replayed and rate-limited requests are dropped in silence until then."""
@@ -81,6 +88,9 @@ class SessionCache:
 
     def __contains__(self, agent_id: int) -> bool:
         return agent_id in self._sessions
+
+    def list_sessions(self) -> Iterable[Session]:
+        return self._sessions.values()
 
     def get_session(self, agent_id: int) -> Session:
         """Raises EnvelopeError if `agent_id` is not enrolled."""

@@ -15,6 +15,7 @@ from fleetgrad.coordinator.entries import (
     Genesis,
     JobUpdate,
     OperatorPause,
+    Quarantine,
     Reconfiguration,
     Rollback,
     Round,
@@ -58,6 +59,8 @@ class State(msgspec.Struct, frozen=True):
     device_settings: DeviceSettings | None = None
     requires_device_settings: bool = False
     """True if a gradient counts only from a device that has received `device_settings`."""
+    quarantine_index: int = 0
+    """Of the last `Quarantine` entry, or 0."""
 
     @property
     def window(self) -> Window:
@@ -165,6 +168,10 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             return _apply_step(state, body.step, min_base_version=body.step.version)
         case JobUpdate():
             return _apply_job_update(state, body)
+        case Quarantine():
+            if body.previous_index != state.quarantine_index:
+                raise ChainError(f"previous_index={body.previous_index}, expected {state.quarantine_index}")
+            return replace(state, quarantine_index=entry.index)
         case OperatorPause():
             return replace(state, operator_pause_reason=body.reason)
         case Reconfiguration():

@@ -179,12 +179,16 @@ class AdminClient:
         raise InputError(f"name={name!r} is not enrolled")
 
     def iterate_devices(
-        self, labels: Mapping[str, str], revoked_only: bool = False, page_size: int = api.MAX_PAGE_SIZE
+        self,
+        labels: Mapping[str, str],
+        revoked_only: bool = False,
+        page_size: int = api.MAX_PAGE_SIZE,
+        quarantined_only: bool = False,
     ) -> Iterator[DeviceRecord]:
         """Yield the devices that have all of `labels`, in order of enrolment."""
         agent_index = 0
         while True:
-            request = api.ListDevices(dict(labels), revoked_only, agent_index, page_size)
+            request = api.ListDevices(dict(labels), revoked_only, agent_index, page_size, quarantined_only)
             page = self.send_request(request, list[DeviceRecord])
             yield from page
             if len(page) < page_size:
@@ -194,6 +198,10 @@ class AdminClient:
     def list_outcomes(self, name: str, max_count: int) -> list[documents.OutcomeRecord]:
         """Return the device's decided submissions, highest sequence first."""
         return self.send_request(api.ListOutcomes(name, max_count), list[documents.OutcomeRecord])
+
+    def list_suspects(self, max_count: int, hours: float = api.SUSPECT_HISTORY_HOURS) -> documents.Suspects:
+        """Rank the devices by their last `hours` of fleet time, and list the faulty and the silent ones."""
+        return self.send_request(api.ListSuspects(max_count, hours), documents.Suspects)
 
     def enrol_devices(
         self,
@@ -242,6 +250,13 @@ class AdminClient:
             write_receipt(self.receipts_directory, server_public_key, receipt)
             revoked_count += result.device_count
         return revoked_count
+
+    def set_quarantine(self, names: Iterable[str], is_release: bool, reason: str = "") -> None:
+        """Keep the devices' submissions out of every later version, or with `is_release` admit them again."""
+        for batch in _split_into_requests(names):
+            self.send_request(
+                api.SetQuarantine(self._create_write_id(), batch, is_release, reason), WriteResult
+            )
 
     def pause_training(self, reason: str) -> WriteResult:
         if not reason.strip():

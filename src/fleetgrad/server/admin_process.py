@@ -9,6 +9,7 @@ from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.fault_reports import collect_faults
 from fleetgrad.server.admin.job_migration import migrate_job_inputs
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
@@ -36,7 +37,9 @@ async def serve_admin(config: ReplicaConfig) -> None:
         log = CommitLog(create_local_etcd_client(config, session))
         monitor = Monitor(config, follower, reader, log, StatusCollector(config, session, reader))
         server_private_key = load_server_private_key(config)
-        service = AdminService(follower, reader, log, monitor, server_private_key)
+        service = AdminService(
+            follower, reader, log, monitor, server_private_key, partial(collect_faults, config, session)
+        )
         public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
         archiver_url = config.format_local_url(address.archiver_port)
         admin_routes = [

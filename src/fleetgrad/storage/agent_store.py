@@ -110,10 +110,17 @@ class AgentStore:
             )
 
     def list_agents(
-        self, labels: dict[str, str], revoked_only: bool, after_index: int, max_count: int
+        self,
+        labels: dict[str, str],
+        revoked_only: bool,
+        after_index: int,
+        max_count: int,
+        agent_indexes: Collection[int] | None = None,
     ) -> list[AgentRecord]:
         """Return the first matches after `after_index`. The rows that do not match are verified too."""
         conditions = " AND agent_index IN revocations" * revoked_only + _HAS_LABEL * len(labels)
+        index_lists = [] if agent_indexes is None else [encode_json(list(agent_indexes))]
+        conditions += " AND agent_index IN (SELECT value FROM json_each(?))" * len(index_lists)
         rows = self._database.fetch_rows(
             f"SELECT {_COLUMNS} FROM agents WHERE agent_index > ?{conditions} ORDER BY agent_index LIMIT ?",
             after_index,
@@ -122,6 +129,7 @@ class AgentStore:
                 for key, value in labels.items()
                 for text in (encode_json({key: value})[1:-1], key, value)
             ],
+            *index_lists,
             max_count,
         )
         self.verify_agents(after_index, rows[-1][0] if len(rows) == max_count else None)

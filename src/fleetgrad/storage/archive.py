@@ -28,6 +28,7 @@ from fleetgrad.storage.archive_database import ArchiveDatabase, DamagedArchiveEr
 from fleetgrad.storage.decision_store import DecisionStore
 from fleetgrad.storage.entry_store import EntryStore
 from fleetgrad.storage.policy_store import PolicyStore
+from fleetgrad.storage.quarantine_store import QuarantineStore
 
 __all__ = ["Archive", "ChainError", "DamagedArchiveError"]
 
@@ -42,6 +43,7 @@ class Archive:
         self.entries = EntryStore(database)
         self.agents = AgentStore(database)
         self.decisions = DecisionStore(database, self.entries)
+        self._quarantine = QuarantineStore(self.entries)
         self._policy_store: PolicyStore | None = None
         self.refresh()
 
@@ -126,6 +128,9 @@ class Archive:
 
     def find_revoked(self, agent_indexes: Collection[int]) -> set[int]:
         return self.agents.find_revoked(agent_indexes)
+
+    def list_quarantined(self) -> frozenset[int]:
+        return self._quarantine.list_quarantined(self.state.quarantine_index)
 
     def find_decision(self, agent_index: int, sequence: int) -> Decision | None:
         return self.decisions.find_decision(agent_index, sequence)

@@ -19,6 +19,7 @@ MAX_WRITE_BYTES = 1 << 19
 """The limit on the devices or names of one write. It bounds how long that entry can delay a round."""
 MAX_PAGE_SIZE = 10_000
 MAX_LABEL_COUNT = 16
+SUSPECT_HISTORY_HOURS = 24.0
 
 Index = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
@@ -82,16 +83,23 @@ class FindDevices(_Request):
     names: list[str]
 
 
-class ListDevices(_Request):
+class ListDevices(_Request, omit_defaults=True):
     labels: dict[str, str]
     revoked_only: bool
     after_agent_index: Index
     max_count: PageSize
+    quarantined_only: bool = False
 
 
 class ListOutcomes(_Request):
     name: str
     max_count: PageSize
+
+
+class ListSuspects(_Request):
+    max_count: PageSize
+    hours: Annotated[float, msgspec.Meta(gt=0, le=168)] = SUSPECT_HISTORY_HOURS
+    """The fleet time to examine."""
 
 
 class WriteId(msgspec.Struct, frozen=True):
@@ -116,6 +124,13 @@ class EnrolDevices(_Request, omit_defaults=True):
 class RevokeDevices(_Request):
     write_id: WriteId
     names: list[str]
+    reason: Reason
+
+
+class SetQuarantine(_Request):
+    write_id: WriteId
+    names: list[str]
+    is_release: bool
     reason: Reason
 
 
@@ -153,12 +168,19 @@ class UpdateJob(_Request):
     is_migration: bool
 
 
-NEW_ENTRY_REQUESTS = (AddJobPart, UpdateJob)
+NEW_ENTRY_REQUESTS = (SetQuarantine, AddJobPart, UpdateJob)
 """A replica from before release 0.5.0 cannot read the entries of these requests."""
 
 WriteRequest = (
-    AddJobPart | UpdateJob | EnrolDevices | RevokeDevices | SetPause | RollBackPolicy | ConfigureTraining
+    AddJobPart
+    | UpdateJob
+    | EnrolDevices
+    | RevokeDevices
+    | SetQuarantine
+    | SetPause
+    | RollBackPolicy
+    | ConfigureTraining
 )
 LogQuery = GetHeadIndex | GetJob | GetPolicy | ReadEntries | ListVersions | GetVersion | ListAdminEntries
 DeviceQuery = FindDevices | ListDevices | ListOutcomes
-Request = GetStatus | GetDashboard | GetServerKey | LogQuery | DeviceQuery | WriteRequest
+Request = GetStatus | GetDashboard | GetServerKey | ListSuspects | LogQuery | DeviceQuery | WriteRequest

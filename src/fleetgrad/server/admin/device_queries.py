@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from fleetgrad.coordinator.committed import AgentRecord
+from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.manifest import ManifestRecord
 from fleetgrad.errors import InputError
@@ -14,11 +15,19 @@ from fleetgrad.server.admin import api
 from fleetgrad.server.admin.documents import DeviceRecord, OutcomeRecord
 from fleetgrad.server.admin.log_queries import format_outcome, format_time
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.decision_store import ManifestIndex
 
 
-def _create_record(agent: AgentRecord) -> DeviceRecord:
+def _create_record(agent: AgentRecord, quarantined: frozenset[int]) -> DeviceRecord:
     labels = msgspec.json.decode(agent.labels_json)
-    return DeviceRecord(agent.name, agent.agent_index, agent.is_revoked, labels, agent.public_key.hex())
+    return DeviceRecord(
+        agent.name,
+        agent.agent_index,
+        agent.is_revoked,
+        labels,
+        agent.public_key.hex(),
+        agent.agent_index in quarantined,
+    )
 
 
 def count_devices(archive: Archive) -> tuple[int, int]:
@@ -28,7 +37,8 @@ def count_devices(archive: Archive) -> tuple[int, int]:
 
 def find_devices_by_id(archive: Archive, agent_ids: Iterable[int]) -> dict[int, DeviceRecord]:
     agents = archive.agents.find_agents("agent_id", list(agent_ids))
-    return {agent_id: _create_record(agent) for agent_id, agent in agents.items()}
+    quarantined = archive.list_quarantined()
+    return {agent_id: _create_record(agent, quarantined) for agent_id, agent in agents.items()}
 
 
 def _find_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
@@ -48,15 +58,24 @@ def get_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
 def _list_devices(archive: Archive, query: api.ListDevices) -> list[DeviceRecord]:
     if len(query.labels) > api.MAX_LABEL_COUNT:
         raise InputError(f"{len(query.labels)} labels exceed the limit of {api.MAX_LABEL_COUNT}")
+    quarantined = archive.list_quarantined()
     agents = archive.agents.list_agents(
-        query.labels, query.revoked_only, query.after_agent_index, query.max_count
+        query.labels,
+        query.revoked_only,
+        query.after_agent_index,
+        query.max_count,
+        quarantined if query.quarantined_only else None,
     )
-    return list(map(_create_record, agents))
+    return [_create_record(agent, quarantined) for agent in agents]
 
 
 def _read_outcome(archive: Archive, entry_index: int, record: ManifestRecord) -> OutcomeRecord:
     entry = archive.entries.read_entry(entry_index)
     assert isinstance(entry.body, Round)
+    refusal = None
+    if record.code != OutcomeCode.APPLIED and (diagnosis := decode_diagnosis(entry.body.diagnosis)):
+        record_index = ManifestIndex(entry).keys.searchsorted(record.agent_index << 32 | record.sequence)
+        refusal = diagnosis.get_refusal(int(record_index))
     return OutcomeRecord(
         sequence=record.sequence,
         outcome=format_outcome(record.code),
@@ -64,6 +83,7 @@ def _read_outcome(archive: Archive, entry_index: int, record: ManifestRecord) ->
         base_version=record.base_version,
         round_index=entry.body.round_index,
         time=format_time(entry.unix_time),
+        **(refusal._asdict() if refusal else {}),
     )
 
 

@@ -69,16 +69,17 @@ class ServerKey(msgspec.Struct, frozen=True):
         return f"ServerKey(public_key={self.public_key.hex()})"
 
 
-class DeviceRecord(msgspec.Struct, frozen=True, gc=False):
+class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     name: str
     agent_index: int
     is_revoked: bool
     labels: dict[str, str]
     public_key: str
     """In hexadecimal."""
+    is_quarantined: bool = False
 
 
-class OutcomeRecord(msgspec.Struct, frozen=True):
+class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     sequence: int
     outcome: str
     version: int | None
@@ -86,6 +87,46 @@ class OutcomeRecord(msgspec.Struct, frozen=True):
     base_version: int
     round_index: int
     time: str
+    rule: str | None = None
+    score: float | None = None
+    """`rule` and `score` are those of `diagnosis.Refusal`. Releases before 0.5.0 did not record them."""
+
+
+class Suspect(msgspec.Struct, frozen=True):
+    name: str
+    score: float
+    """The device's largest distance from the fleet in any statistic, in standard deviations."""
+    is_suspect: bool
+    evidence: str
+    submission_count: int
+    refused_count: int
+    is_quarantined: bool
+    labels: dict[str, str]
+
+
+class SensorFault(msgspec.Struct, frozen=True):
+    name: str
+    reason: str
+    time: str
+
+
+class SilentDevice(msgspec.Struct, frozen=True):
+    name: str
+    last_submission_time: str | None
+
+
+class Suspects(msgspec.Struct, frozen=True):
+    """The counts cover all devices that are not revoked, and each list is cut at the requested length."""
+
+    round_count: int
+    suspect_count: int
+    sensor_fault_count: int
+    silent_count: int
+    agents: list[Suspect]
+    """Highest score first."""
+    sensor_faults: list[SensorFault]
+    silent: list[SilentDevice]
+    """Without a submission in the newer half of the rounds. Those with the most before that come first."""
 
 
 class VersionSummary(msgspec.Struct, frozen=True):
@@ -105,6 +146,8 @@ class SubmissionRecord(msgspec.Struct, frozen=True):
     base_version: int
     outcome: str
     digest: str
+    rule: str | None = None
+    score: float | None = None
 
 
 class VersionDetails(VersionSummary, frozen=True):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -16,6 +17,7 @@ from fleetgrad.server.admin.key_history import KeyHistory
 from fleetgrad.server.admin.log_queries import answer_log_query
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -41,12 +43,14 @@ class AdminService:
         log: CommitLog,
         monitor: Monitor,
         server_private_key: bytes,
+        collect_faults: Callable[[], Awaitable[dict[int, ReportedFault]]],
     ) -> None:
         self._follower = follower
         self._reader = reader
         self._log = log
         self._monitor = monitor
         self._server_private_key = server_private_key
+        self._collect_faults = collect_faults
         self._write_lock = asyncio.Lock()
         self._key_history = KeyHistory()
 
@@ -80,6 +84,8 @@ class AdminService:
             return await self._reader.run_query(answer_log_query, request)
         if isinstance(request, api.DeviceQuery):
             return await self._reader.run_query(answer_device_query, request)
+        if isinstance(request, api.ListSuspects):
+            return await self._reader.run_query(list_suspects, request, await self._collect_faults())
         if isinstance(request, api.GetServerKey):
             return self._get_server_key(request.includes_private_key)
         if isinstance(request, api.GetStatus):

@@ -16,6 +16,7 @@ from fleetgrad.coordinator.entries import (
     JobPart,
     JobUpdate,
     OperatorPause,
+    Quarantine,
     Reconfiguration,
     Revocation,
     Rollback,
@@ -171,12 +172,15 @@ def _create_job_update(archive: Archive, request: api.UpdateJob) -> JobUpdate:
 def _create_body(
     archive: Archive, request: api.WriteRequest, concurrent_entries: Sequence[Entry], key_history: KeyHistory
 ) -> EntryBody | None:
-    """A pause or a setting is recorded even if it changes nothing, so that a late attempt finds its ID."""
+    """A reversible write is recorded even if it changes nothing, so that a late attempt finds its ID."""
     match request:
         case api.EnrolDevices():
             return _create_enrolment(archive, request, concurrent_entries, key_history)
         case api.RevokeDevices():
             return _create_revocation(archive, request.names, request.reason, key_history)
+        case api.SetQuarantine():
+            indexes = sorted(record.agent_index for record in get_devices(archive, request.names))
+            return Quarantine(indexes, request.is_release, archive.state.quarantine_index, request.reason)
         case api.SetPause():
             return OperatorPause(request.reason)
         case api.RollBackPolicy():

@@ -3,8 +3,10 @@
 import msgspec
 
 from fleetgrad.coordinator.slots import SlotSpan
+from fleetgrad.protocol.messages import DeviceFault
 
 CANDIDATES_PATH = "/v1/candidates"
+FAULTS_PATH = "/v1/faults"
 STATUS_PATH = "/v1/status"
 
 
@@ -12,6 +14,14 @@ class CandidateQuery(msgspec.Struct, frozen=True):
     span: SlotSpan | None
     """None for every pending submission, whatever its slot."""
     block_index: int
+
+
+class FaultReport(msgspec.Struct, frozen=True, array_like=True):
+    """From a device's last fetch. A worker lists the faults, and the agent indexes that the request names."""
+
+    agent_index: int
+    fault: DeviceFault
+    age_seconds: float
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):

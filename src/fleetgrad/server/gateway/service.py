@@ -16,7 +16,14 @@ from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.admission import AdmissionQueue
 from fleetgrad.server.gateway.fair_queue import FairQueue, charge_device, charge_immediate_answer, is_in_debt
-from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, STATUS_PATH, CandidateQuery, GatewayStatus
+from fleetgrad.server.gateway.peer_api import (
+    CANDIDATES_PATH,
+    FAULTS_PATH,
+    STATUS_PATH,
+    CandidateQuery,
+    FaultReport,
+    GatewayStatus,
+)
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, iterate_in_slices
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
@@ -158,7 +165,11 @@ class GatewayService:
         return time.monotonic() - start_time
 
     def list_peer_routes(self) -> list[web.RouteDef]:
-        return [web.post(CANDIDATES_PATH, self._serve_candidates), web.get(STATUS_PATH, self._serve_status)]
+        return [
+            web.post(CANDIDATES_PATH, self._serve_candidates),
+            web.post(FAULTS_PATH, self._serve_faults),
+            web.get(STATUS_PATH, self._serve_status),
+        ]
 
     async def _serve_candidates(self, request: web.Request) -> web.Response:
         query = msgspec.msgpack.decode(await request.read(), type=CandidateQuery)
@@ -167,6 +178,17 @@ class GatewayService:
                 self._gateway.pending.list_candidates(lambda _: True, query.block_index)
             )
         return create_document_response(self._gateway.list_candidates(query.span, query.block_index))
+
+    async def _serve_faults(self, request: web.Request) -> web.Response:
+        agent_indexes = msgspec.msgpack.decode(await request.read(), type=set[int])
+        now = self._get_fleet_time()
+        return create_document_response(
+            [
+                FaultReport(session.agent_index, session.fault, (now - session.fetch_time) / self._time_scale)
+                for session in self._gateway.list_sessions()
+                if session.fault or session.agent_index in agent_indexes
+            ]
+        )
 
     async def _serve_status(self, request: web.Request) -> web.Response:
         reason = self._refusal_reason or RefusalReason.CATCHING_UP

@@ -1,0 +1,153 @@
+"""Ranking devices by their recent history. The result only advises: no step depends on it."""
+
+import math
+from collections.abc import Mapping
+from itertools import islice
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.coordinator.diagnosis import STATISTIC_NAMES, decode_diagnosis
+from fleetgrad.coordinator.entries import Round
+from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.log_queries import format_time
+from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, compute_deviations, compute_moments
+from fleetgrad.storage.archive import Archive
+
+_MAX_RECORD_COUNT = 2_000_000
+_MAX_ROUND_COUNT = 20_160
+_EVIDENCE_SCORE = 3.0
+_MIN_FILTERED_COUNT = 3
+_DESCRIPTIONS = {
+    "norm": ("gradients are smaller than the fleet's", "gradients are larger than the fleet's"),
+    "agreement": ("gradients oppose the fleet's mean", "gradients push the fleet's mean their way"),
+    "similarity": ("gradients resemble no other device's", "gradients are unusually like another device's"),
+    "peer_agreement": (
+        "gradients oppose those of similar devices",
+        "gradients agree only with a small group",
+    ),
+}
+"""For a statistic below and above the fleet's."""
+
+
+class ReportedFault(NamedTuple):
+    reason: str
+    unix_time: float
+
+
+class _History:
+    """Totals over the newest rounds. Arrays are indexed by agent index."""
+
+    def __init__(self, archive: Archive, hours: float) -> None:
+        state, size = archive.state, archive.agents.count_agents()[0] + 1
+        max_round_count = min(math.ceil(hours * 3600 / state.config.round_seconds), _MAX_ROUND_COUNT)
+        self.round_count = 0
+        index_arrays, code_arrays = [np.empty(0, np.int64)], [np.empty(0, np.uint8)]
+        statistic_arrays = [np.empty((0, len(STATISTIC_NAMES)), np.float32)]
+        record_count = 0
+        while self.round_count < min(max_round_count, state.round_index) and record_count < _MAX_RECORD_COUNT:
+            self.round_count += 1
+            body = archive.entries.read_round_entry(state.round_index - self.round_count).body
+            assert isinstance(body, Round)
+            table, diagnosis = decode_manifest_table(body.manifest), decode_diagnosis(body.diagnosis)
+            if len(table) == 0:  # A pause must not make the devices look silent.
+                continue
+            index_arrays.append(table["agent_index"].astype(np.int64))
+            code_arrays.append(table["code"].copy())
+            absent = np.full((len(table), len(STATISTIC_NAMES)), np.nan, np.float32)
+            statistic_arrays.append(diagnosis.decode_statistics() if diagnosis else absent)
+            record_count += len(table)
+        indexes, codes = np.concatenate(index_arrays), np.concatenate(code_arrays)
+        statistics = np.concatenate(statistic_arrays)
+        has_statistics = ~np.isnan(statistics[:, 0])
+        self.submission_counts = np.bincount(indexes, minlength=size)
+        self.refused_counts = np.bincount(indexes[codes != OutcomeCode.APPLIED], minlength=size)
+        self.filtered_counts = np.bincount(
+            indexes[has_statistics & (codes == OutcomeCode.FILTERED)], minlength=size
+        )
+        recent_indexes = np.concatenate(index_arrays[: 1 + len(index_arrays) // 2])
+        self.is_silent: BoolArray = np.bincount(recent_indexes, minlength=size) == 0
+        self._devices, moments = compute_moments(indexes[has_statistics], statistics[has_statistics])
+        self._deviations = compute_deviations(moments)
+        self.scores: FloatArray = np.full(size, -1.0)
+        """Negative for a device without statistics."""
+        self.scores[self._devices] = np.abs(self._deviations).max(axis=1)
+
+    def list_evidence(self, agent_index: int) -> list[str]:
+        evidence = []
+        if filtered_count := self.filtered_counts[agent_index]:
+            evidence.append(f"{filtered_count} of {self.submission_counts[agent_index]} submissions filtered")
+        row_index = self._devices.searchsorted(agent_index)
+        if agent_index in self._devices[row_index : row_index + 1]:
+            deviations = self._deviations[row_index]
+            min_score = min(_EVIDENCE_SCORE, np.abs(deviations).max())
+            pairs = sorted(zip(deviations.tolist(), STATISTIC_NAMES, strict=True), key=lambda p: -abs(p[0]))
+            evidence += [
+                f"{_DESCRIPTIONS[name][z > 0]} ({abs(z):.1f})" for z, name in pairs if abs(z) >= min_score
+            ]
+        return evidence
+
+
+def _select_highest(values: FloatArray | IntArray, is_eligible: BoolArray, max_count: int) -> list[int]:
+    indexes = np.flatnonzero(is_eligible)
+    return list(indexes[np.argsort(-values[indexes], kind="stable")[:max_count]].tolist())
+
+
+def _find_last_submission_time(archive: Archive, agent_index: int) -> str | None:
+    for entry_index, _ in archive.decisions.list_records(agent_index, 1):
+        return format_time(archive.entries.read_entry(entry_index).unix_time)
+    return None
+
+
+def list_suspects(
+    archive: Archive, query: api.ListSuspects, faults: Mapping[int, ReportedFault]
+) -> documents.Suspects:
+    """`faults` has the devices' own reports, by agent index.
+
+    A device that reports a fault, or whose submissions are mostly filtered, has at least `SUSPECT_SCORE`.
+    """
+    history = _History(archive, query.hours)
+    scores, quarantined = history.scores, archive.list_quarantined()
+    is_enrolled = np.arange(len(scores)) > 0
+    is_enrolled[[index for (index,) in archive.connection.execute("SELECT * FROM revocations")]] = False
+    faults = {index: faults[index] for index in sorted(faults) if index < len(scores) and is_enrolled[index]}
+    is_evident = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
+    is_evident[list(faults)] = True
+    scores[is_evident] = np.maximum(scores[is_evident], SUSPECT_SCORE)
+    ranked = _select_highest(scores, is_enrolled & (scores >= 0), query.max_count)
+    is_silent = is_enrolled & history.is_silent
+    silent = _select_highest(history.submission_counts, is_silent, query.max_count)
+    faulty = list(islice(faults, query.max_count))
+    records = archive.agents.find_agents("agent_index", list({*ranked, *silent, *faulty}))
+
+    def describe_suspect(index: int) -> documents.Suspect:
+        reports = [f"reports {faults[index].reason}"] if index in faults else []
+        return documents.Suspect(
+            name=records[index].name,
+            score=round(float(scores[index]), 2),
+            is_suspect=bool(scores[index] >= SUSPECT_SCORE),
+            evidence="; ".join(reports + history.list_evidence(index)),
+            submission_count=int(history.submission_counts[index]),
+            refused_count=int(history.refused_counts[index]),
+            is_quarantined=index in quarantined,
+            labels=msgspec.json.decode(records[index].labels_json),
+        )
+
+    return documents.Suspects(
+        round_count=history.round_count,
+        suspect_count=int((is_enrolled & (scores >= SUSPECT_SCORE)).sum()),
+        sensor_fault_count=len(faults),
+        silent_count=int(is_silent.sum()),
+        agents=list(map(describe_suspect, ranked)),
+        sensor_faults=[
+            documents.SensorFault(records[i].name, faults[i].reason, format_time(faults[i].unix_time))
+            for i in faulty
+        ],
+        silent=[
+            documents.SilentDevice(records[i].name, _find_last_submission_time(archive, i)) for i in silent
+        ],
+    )
