@@ -17,6 +17,8 @@ from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.errors import InputError
 
 Count = Annotated[int, Meta(ge=1)]
+Duration = Annotated[float, Meta(ge=0)]
+SIMULATED_REPLICA_COUNT = 3
 _MIN_ROUND_SIZE = 48
 
 
@@ -27,6 +29,22 @@ class JobConfig(Section, frozen=True):
     policy: PolicyConfig = field(default_factory=PolicyConfig)
     learning: LearningConfig = field(default_factory=LearningConfig)
     coordinator: CoordinatorConfig = field(default_factory=CoordinatorConfig)
+
+
+class NetworkOutage(Section, frozen=True):
+    """Takes `fraction` of the controllers offline, except the `adversary_fraction` that is always online."""
+
+    start_hours: Duration
+    duration_hours: Duration = math.inf
+    fraction: Annotated[float, Meta(ge=0, le=1)] = 1.0
+    ramp_hours: Duration = 0.0
+    """The controllers leave evenly over this time."""
+
+
+class ReplicaOutage(Section, frozen=True):
+    start_hours: Duration
+    duration_seconds: Duration
+    replica_indexes: tuple[Annotated[int, Meta(ge=0, lt=SIMULATED_REPLICA_COUNT)], ...] = (0, 1, 2)
 
 
 class FleetConfig(Section, frozen=True):
@@ -40,8 +58,11 @@ class FleetConfig(Section, frozen=True):
     attack_options: dict[str, Any] = field(default_factory=dict)
     link_model: str = "cellular"
     link_options: dict[str, Any] = field(default_factory=dict)
+    link_options_by_group: dict[str, dict[str, Any]] = field(default_factory=dict)
+    """Overrides of `link_options` for a group of the task, such as a building type."""
     availability_model: str = "churn"
     availability_options: dict[str, Any] = field(default_factory=dict)
+    network_outages: tuple[NetworkOutage, ...] = ()
     transport: Literal["udp", "http"] = "udp"
     byte_budget: Annotated[int, Meta(ge=5000)] = 300_000
     """Bytes that one agent may send and receive in any hour, with IP headers."""
@@ -67,6 +88,7 @@ class Scenario(JobConfig, frozen=True):
     hours: Annotated[float, Meta(gt=0, le=100_000)] = 6.0
     failover_interval_minutes: Annotated[float, Meta(gt=0)] = math.inf
     """`simulate` replaces the learner at this interval with one that has only the committed state."""
+    replica_outages: tuple[ReplicaOutage, ...] = ()
     fleet: FleetConfig = field(default_factory=FleetConfig)
     evaluation: EvaluationConfig = field(default_factory=EvaluationConfig)
     fedpg_br: FedPgBrConfig = field(default_factory=FedPgBrConfig)

@@ -13,7 +13,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray
 from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
-from fleetgrad.simulation.links import DelaySampler, create_link_model
+from fleetgrad.simulation.links import DelaySampler, create_fleet_links
 from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
 
 
@@ -34,7 +34,7 @@ class BroadcastNetwork:
         self._message_bytes = 4 * trainer.basis.spec.parameter_count
         self._arrivals: defaultdict[int, list[GradientJob]] = defaultdict(list)
         self._members: list[_Member] = []
-        availability, links = create_availability_model(fleet), create_link_model(fleet)
+        availability, links = create_availability_model(fleet), create_fleet_links(fleet, trainer.task)
         end_time = iteration_count * iteration_seconds
         sessions = []
         labels = trainer.task.get_member_labels("fleet", np.arange(fleet.enrolled_count))

@@ -6,7 +6,10 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Protocol
 
+import numpy as np
+
 from fleetgrad.config.scenario import FleetConfig
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.plugins import create_plugin
 
@@ -76,8 +79,34 @@ class ValidatedLinks:
         return sample_no_delay if sample_delays is sample_no_delay else sample_valid_delays
 
 
-def create_link_model(config: FleetConfig) -> LinkModel:
+@dataclass(frozen=True)
+class _GroupLinks:
+    task: Task
+    default_model: LinkModel
+    models_by_group: dict[str, LinkModel]
+
+    def create_link(self, member_index: int, rng: random.Random) -> DelaySampler:
+        (group,) = self.task.get_member_labels("fleet", np.array([member_index]))
+        return self.models_by_group.get(group, self.default_model).create_link(member_index, rng)
+
+
+def create_link_model(config: FleetConfig, group: str = "") -> LinkModel:
+    options = config.link_options | config.link_options_by_group.get(group, {})
     model: LinkModel = create_plugin(
-        "fleet.link_model", config.link_model, {"cellular": CellularLinks}, config.link_options
+        "fleet.link_model", config.link_model, {"cellular": CellularLinks}, options
     )
     return ValidatedLinks(f"fleet.link_model={config.link_model!r}", model)
+
+
+def create_fleet_links(config: FleetConfig, task: Task) -> LinkModel:
+    """Return the model that gives each member the links of its group."""
+    default_model = create_link_model(config)
+    if not config.link_options_by_group:
+        return default_model
+    groups = set(task.get_member_labels("fleet", np.arange(config.enrolled_count)))
+    if unknown_groups := sorted(config.link_options_by_group.keys() - groups):
+        raise InputError(
+            f"fleet.link_options_by_group: {unknown_groups[0]!r} is not one of: {', '.join(sorted(groups))}"
+        )
+    models_by_group = {group: create_link_model(config, group) for group in config.link_options_by_group}
+    return _GroupLinks(task, default_model, models_by_group)

@@ -53,6 +53,10 @@ class Report(msgspec.Struct, kw_only=True):
     paused_rounds: dict[str, int]
     """By reason."""
     rollback_count: int
+    committed_round_fraction: float = 0.0
+    mean_adversary_bound: float = 0.0
+    rounds_over_adversary_bound: int | None = None
+    """Committed rounds with more adversarial rows than the bound. Only `simulate` counts them."""
     mean_row_count: float
     mean_diagnostics: dict[str, float]
     wall_seconds: float
@@ -113,12 +117,13 @@ class RunRecorder:
         groups = self._create_group_results(statistics)
         pause_counts: Counter[str] = Counter()
         totals: dict[str, list[float]] = {}
-        row_counts, versions = [], [curve[0].version]
+        row_counts, adversary_bounds, versions = [], [], [curve[0].version]
         for body in rounds:
             if body.step is None:
                 pause_counts[body.pause_reason.partition(":")[0]] += 1
                 continue
             row_counts.append(body.row_count)
+            adversary_bounds.append(body.adversary_bound)
             versions.append(body.step.version)
             for name, value in body.diagnostics.items():
                 totals.setdefault(name, []).append(value)
@@ -147,6 +152,8 @@ class RunRecorder:
             paused_rounds=dict(pause_counts),
             # A version that no round produced is a rollback.
             rollback_count=int((np.diff([*versions, curve[-1].version + 1]) > 1).sum()),
+            committed_round_fraction=len(row_counts) / max(len(row_counts) + pause_counts.total(), 1),
+            mean_adversary_bound=float(np.mean(adversary_bounds or 0)),
             mean_row_count=float(np.mean(row_counts or 0)),
             mean_diagnostics={name: float(np.mean(values)) for name, values in totals.items()},
             wall_seconds=wall_seconds,

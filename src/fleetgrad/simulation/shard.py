@@ -25,7 +25,7 @@ from fleetgrad.protocol.messages import Outcome, Refusal, Reply, Request, Submis
 from fleetgrad.server.admin.devices import SIMULATED_NAME_PREFIX
 from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
-from fleetgrad.simulation.links import DelaySampler, create_link_model, sample_no_delay
+from fleetgrad.simulation.links import DelaySampler, create_fleet_links, sample_no_delay
 from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
 from fleetgrad.simulation.streams import create_member_random
 
@@ -104,7 +104,7 @@ class Shard(AgentListener):
         self._transmit = transmit
         self._listener = listener or AgentListener()
         self._statistics = FleetStatistics()
-        self._link_model = create_link_model(trainer.scenario.fleet)
+        self._link_model = create_fleet_links(trainer.scenario.fleet, trainer.task)
         labels = trainer.task.get_member_labels("fleet", np.array(member_indexes, np.int64))
         self._labels = dict(zip(member_indexes, labels, strict=True))
         self._members: dict[int, Member] = {}

@@ -19,11 +19,11 @@ from threadpoolctl import threadpool_limits
 
 from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD
 from fleetgrad.agent.identity import ReplicaAddress
-from fleetgrad.config.scenario import Scenario
+from fleetgrad.config.scenario import SIMULATED_REPLICA_COUNT, Scenario
 from fleetgrad.coordinator import commit
 from fleetgrad.coordinator.entries import Enrolment, Round
 from fleetgrad.coordinator.genesis import create_genesis_entry
-from fleetgrad.coordinator.manifest import decode_manifest
+from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import (
     create_gradient_batch,
@@ -36,6 +36,7 @@ from fleetgrad.learning.interface import Learner
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.gradients import Trainer
+from fleetgrad.simulation.outages import find_failed_replicas, has_quorum
 from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.shard import Provisioning
@@ -53,8 +54,6 @@ _CORES_PER_RESERVED_CORE = 16
 _ONLINE_AGENTS_PER_SHARD = 50
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
-_REPLICA_COUNT = 3
-"""All addresses lead to one gateway. Agents then hedge, and use as many bytes, as against a real cluster."""
 
 
 def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisioning) -> None:
@@ -84,6 +83,19 @@ def commit_local_round(archive: Archive, learner: Learner, candidates: list[Cand
             case body:
                 assert isinstance(body, Round)
                 return body
+
+
+def _count_rounds_over_bound(archive: Archive, trainer: Trainer) -> int:
+    """Count the committed rounds in which the learner got more adversarial rows than the bound."""
+    round_count = 0
+    for body in archive.iterate_rounds(0):
+        table = decode_manifest_table(body.manifest)
+        agent_indexes = table["agent_index"][
+            np.isin(table["code"], (OutcomeCode.APPLIED, OutcomeCode.FILTERED))
+        ]
+        adversary_count = sum(trainer.is_adversary(index - 1) for index in agent_indexes.tolist())
+        round_count += body.step is not None and adversary_count > body.adversary_bound
+    return round_count
 
 
 class _Fleet:
@@ -165,7 +177,8 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     provisioning = Provisioning(
         secret=server_private_key,
         server_public_key=derive_public_key(server_private_key),
-        replicas=(ReplicaAddress("virtual", 0, 0),) * _REPLICA_COUNT,
+        # All addresses lead to one gateway. Agents hedge, and use as many bytes, as against a real cluster.
+        replicas=(ReplicaAddress("virtual", 0, 0),) * SIMULATED_REPLICA_COUNT,
         overhead=UDP_IPV4_OVERHEAD,
         compute_seconds=_COMPUTE_ROUNDS * round_seconds,
     )
@@ -181,7 +194,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
         archive = Archive(path)
         archive.append_entries([create_genesis_entry(scenario.job)])
         recorder = RunRecorder(scenario, trainer.task, basis.spec)
-        parameters = basis.initial_parameters
+        parameters = basis.reconstruct(archive.get_coefficients(0))
         recorder.record_policy(0.0, 0, parameters)
         shared_arguments = (scenario, provisioning, server_private_key, path, CONTEXT.Value("q", 0))
         argument_lists = [
@@ -200,6 +213,8 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                 if open_time // failover_seconds != close_time // failover_seconds:
                     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
                 candidates = fleet.run_round(learner, open_time, close_time, lookahead_time)
+                if not has_quorum(find_failed_replicas(scenario.replica_outages, close_time)):
+                    candidates = []
                 body = commit_local_round(archive, learner, candidates, close_time)
                 for record in decode_manifest(body.manifest):
                     trainer.record_outcome(record.agent_index - 1, OutcomeCode(record.code).name.lower())
@@ -211,5 +226,6 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             pool.start_call("get_statistics", round_count * round_seconds)
             statistics = FleetStatistics.combine(chain(*pool.wait_for_results()))
         report = recorder.create_report(statistics, archive.iterate_rounds(0), time.monotonic() - start_time)
+        report.rounds_over_adversary_bound = _count_rounds_over_bound(archive, trainer)
         archive.close()
     return RunResult(report, trainer.task, basis.spec, parameters)

@@ -1,6 +1,7 @@
 """One process of a simulation in virtual time: some shards, their gateway, and a thread for gradients."""
 
 import itertools
+from bisect import bisect_right
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from multiprocessing.sharedctypes import Synchronized
@@ -14,7 +15,9 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.simulation.gradients import GradientJob, Trainer
+from fleetgrad.simulation.outages import find_failed_replicas, has_quorum, list_total_outage_times
 from fleetgrad.simulation.shard import Member, PendingJob, Provisioning, Shard, create_gradient_job
 from fleetgrad.simulation.statistics import FleetStatistics
 from fleetgrad.storage.archive import Archive
@@ -56,7 +59,12 @@ class VirtualWorker:
         self._worker_index = worker_index
         self._compute_seconds = provisioning.compute_seconds
         self._archive = Archive(archive_path, read_only=True)
-        self._gateway = Gateway(self._archive, server_private_key)
+        self._outages = scenario.replica_outages
+        self._total_outage_times = list_total_outage_times(self._outages)
+        self._create_gateway = partial(Gateway, self._archive, server_private_key)
+        self._gateways: dict[int, Gateway] = {}
+        """By the number of total outages so far. Shards pass through a round one after another."""
+        self._close_time = 0.0
         self._shards = [
             Shard(self._trainer, provisioning, members, partial(self._exchange, shard_index))
             for shard_index, members in enumerate(member_ranges)
@@ -72,8 +80,10 @@ class VirtualWorker:
         """Run every member until it needs a gradient: to `close_time`, and if it can, to `lookahead_time`."""
         self._archive.refresh()
         self._due_results, self._early_results = self._early_results, []
-        self._gateway.round_close_time = close_time
-        self._gateway.advance(open_time)
+        self._close_time = close_time
+        gateway = self._get_gateway(open_time)
+        self._gateways = {bisect_right(self._total_outage_times, open_time): gateway}
+        gateway.advance(open_time)
         for shard in self._shards:
             shard.run_until(close_time)
             shard.run_ahead(lookahead_time)
@@ -90,7 +100,7 @@ class VirtualWorker:
 
     def submit_jobs(self, jobs: list[RoutedJob]) -> WorkerState:
         """Run on with computed jobs. Adversaries submit at the last instant of the round."""
-        close_time = self._gateway.round_close_time
+        close_time = self._close_time
         for _, number, request_time, job in sorted(jobs, key=lambda routed: routed.number):
             shard, pending_job = self._pending_jobs.pop(number)
             moves_last = pending_job[0].moves_last
@@ -101,7 +111,8 @@ class VirtualWorker:
             shard.run_until(close_time)
         state = self._archive.state
         return WorkerState(
-            self._take_jobs(), self._gateway.list_candidates(state.slot_span, state.active_block)
+            self._take_jobs(),
+            self._get_gateway(close_time).list_candidates(state.slot_span, state.active_block),
         )
 
     def get_statistics(self, now: float) -> list[FleetStatistics]:
@@ -112,8 +123,21 @@ class VirtualWorker:
             for datagram in datagrams:
                 self._shards[shard_index].send_to_member(member, datagram, now)
 
-        self._gateway.receive(transmission.datagram, member.host, send, now)
-        self._gateway.answer(self._gateway.take_unconfirmed(), now)
+        failed_replicas = find_failed_replicas(self._outages, now)
+        if transmission.replica_index in failed_replicas:
+            return
+        gateway = self._get_gateway(now)
+        gateway.receive(transmission.datagram, member.host, send, now)
+        if has_quorum(failed_replicas):
+            gateway.answer(gateway.take_unconfirmed(), now)
+        else:
+            gateway.refuse(gateway.take_unconfirmed(), RefusalReason.NO_QUORUM)
+
+    def _get_gateway(self, now: float) -> Gateway:
+        outage_count = bisect_right(self._total_outage_times, now)
+        gateway = self._gateways.get(outage_count) or self._create_gateway()
+        self._gateways[outage_count], gateway.round_close_time = gateway, self._close_time
+        return gateway
 
     def _take_jobs(self) -> list[RoutedJob]:
         jobs = []
