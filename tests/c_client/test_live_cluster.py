@@ -2,12 +2,14 @@
 
 import itertools
 import json
+import select
 import shutil
 import socket
 import subprocess
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -191,6 +193,35 @@ def test_silent_replica_is_skipped_at_either_index(fleet, enrol_device):
             device.identity = replace(device.identity, replicas=replicas)
             assert_latest_policy(fleet, device.fetch_policy())
         assert silent_socket.recv(2048, socket.MSG_DONTWAIT)
+
+
+@pytest.mark.parametrize("hosts", ["::1", "127.0.0.1 ::1", "::1 127.0.0.1"])
+def test_fetch_succeeds_if_only_the_last_address_of_a_name_works(
+    fleet, enrol_device, release_directory, tmp_path, hosts
+):
+    resolver_path, source_path = tmp_path / "resolver.so", Path(__file__).with_name("resolver.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", resolver_path, source_path, "-ldl"], check=True)
+    environment = {"LD_PRELOAD": str(resolver_path), "RESOLVED_HOSTS": hosts}
+    device, host = enrol_device(f"resolves {hosts}"), hosts.split()[-1]
+    with (
+        socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM) as listener,
+        socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as upstream,
+    ):
+        listener.bind((host, 0))
+        upstream.connect((fleet.replicas[0].host, fleet.replicas[0].udp_port))
+        replica = replace(fleet.replicas[0], host="replica.test", udp_port=listener.getsockname()[1])
+        device.identity = replace(device.identity, replicas=(replica,) * 5)
+        command = [release_directory / "fleetgrad-client", *device.create_command("fetch")[1:]]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
+            while process.poll() is None:
+                for readable in select.select([listener, upstream], [], [], 0.1)[0]:
+                    if readable is listener:
+                        request, client_address = listener.recvfrom(2048)
+                        upstream.send(request)
+                    else:
+                        listener.sendto(upstream.recv(2048), client_address)
+            line = json.loads(process.stdout.read())
+    assert line["policy_digest"] == fleet.client.get_coefficients().coefficients.digest.hex()
 
 
 def test_lost_or_damaged_state_is_recovered_without_reusing_a_sequence(fleet, enrol_device):

@@ -56,8 +56,28 @@ void sleep_milliseconds(const udp_connection *connection, int64_t milliseconds) 
         poll(NULL, 0, timeout);
 }
 
-/* A failure is handled like a lost datagram. Devices start at different replicas, and each cycle through the
- * replicas uses the next address of each host. */
+/* A failure is handled like a lost datagram. */
+static void send_to_address(udp_connection *connection, const replica_address *replica,
+                            const struct addrinfo *address, const uint8_t *datagram, size_t size) {
+    int *descriptor = &connection->sockets[address->ai_family == AF_INET6].fd;
+    if (*descriptor < 0)
+        *descriptor = socket(address->ai_family, SOCK_DGRAM, 0);
+    if (*descriptor < 0 || sendto(*descriptor, datagram, size, 0, address->ai_addr, address->ai_addrlen) < 0)
+        fprintf(stderr, "warning: cannot send to host=%s udp_port=%" PRIu16 ": %s\n", replica->host,
+                replica->udp_port, strerror(errno));
+}
+
+/* Returns the address of `family` at `index`, modulo their count, or NULL if there is none. */
+static const struct addrinfo *find_address(const struct addrinfo *addresses, int family, size_t index) {
+    size_t count = 0;
+    for (const struct addrinfo *address = addresses; address; address = address->ai_next)
+        if (address->ai_family == family && count++ == index)
+            return address;
+    return count ? find_address(addresses, family, index % count) : NULL;
+}
+
+/* Devices start at different replicas, and each cycle through the replicas uses the next address of each
+ * host. A network may lose either IP family silently, so after a timeout both are tried until one answers. */
 static void send_datagram(udp_connection *connection, const uint8_t *datagram, size_t size) {
     const provisioning *device = connection->device;
     const replica_address *replica =
@@ -70,15 +90,16 @@ static void send_datagram(udp_connection *connection, const uint8_t *datagram, s
         fprintf(stderr, "warning: cannot resolve host=%s: %s\n", replica->host, gai_strerror(error));
         return;
     }
-    const struct addrinfo *address = addresses;
-    for (size_t index = 0; index < connection->failover_count / device->replica_count; index++)
-        address = address->ai_next ? address->ai_next : addresses;
-    int *descriptor = &connection->sockets[address->ai_family == AF_INET6].fd;
-    if (*descriptor < 0)
-        *descriptor = socket(address->ai_family, SOCK_DGRAM, 0);
-    if (*descriptor < 0 || sendto(*descriptor, datagram, size, 0, address->ai_addr, address->ai_addrlen) < 0)
-        fprintf(stderr, "warning: cannot send to host=%s udp_port=%s: %s\n", replica->host, port,
-                strerror(errno));
+    int family = connection->reply_family;
+    if (!find_address(addresses, family, 0))
+        family = addresses->ai_family;
+    const int families[] = {family, family == AF_INET ? AF_INET6 : AF_INET};
+    for (size_t index = 0; index < (connection->is_silent ? 2u : 1u); index++) {
+        const struct addrinfo *address =
+            find_address(addresses, families[index], connection->failover_count / device->replica_count);
+        if (address)
+            send_to_address(connection, replica, address, datagram, size);
+    }
     freeaddrinfo(addresses);
 }
 
@@ -129,8 +150,11 @@ static bool receive_reply(udp_connection *connection, int64_t end_time, fg_reply
             continue;
         for (size_t index = 0; index < 2; index++)
             if (connection->sockets[index].revents &&
-                read_reply(connection, connection->sockets[index].fd, reply))
+                read_reply(connection, connection->sockets[index].fd, reply)) {
+                connection->reply_family = index ? AF_INET6 : AF_INET;
+                connection->is_silent = false;
                 return true;
+            }
     }
     return false;
 }
@@ -187,6 +211,7 @@ void exchange_request(udp_connection *connection, fg_request *request, reply_han
     connection->last_failure = "no reply: the replicas are unreachable or the device is not enrolled";
     for (;;) {
         send_request(connection, request);
+        connection->is_silent = true;
         schedule_retry(&retry, retry.backoff_milliseconds + 2 * connection->round_trip_milliseconds, true);
         for (fg_reply reply; receive_reply(connection, retry.retry_time, &reply);) {
             memcpy(connection->store->session->cookie, reply.cookie, FG_COOKIE_SIZE);

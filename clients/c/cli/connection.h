@@ -22,6 +22,8 @@ typedef struct {
     uint32_t timeout_seconds;
     int64_t deadline, round_trip_milliseconds;
     struct pollfd sockets[2]; /* IPv4 and IPv6. */
+    int reply_family;         /* Of the last reply, or AF_UNSPEC. */
+    bool is_silent;           /* Nothing has arrived since the last request. */
     size_t failover_count, sent_count;
     sent_request in_flight[MAX_IN_FLIGHT_COUNT];
     const char *last_failure;
