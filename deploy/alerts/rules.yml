@@ -142,6 +142,14 @@ groups:
           summary: "{{ $labels.instance }} cannot evaluate the policy."
           runbook: docs/runbook.md#fleetgradevaluationmissing
 
+      - alert: FleetgradDiskSlow
+        expr: fleetgrad_disk_sync_seconds > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 50 ms to sync a write."
+          runbook: docs/runbook.md#fleetgraddiskslow
+
       - alert: FleetgradDiskFilling
         expr: fleetgrad_disk_free_bytes < 5e9 or predict_linear(fleetgrad_disk_free_bytes[6h], 7 * 86400) < 0
         for: 30m

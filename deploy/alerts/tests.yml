@@ -67,6 +67,7 @@ tests:
       - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad-o"}', values: _x1480 0+60x20}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
+      - {series: 'fleetgrad_disk_sync_seconds{job="fleetgrad-n"}', values: 0.4+0x1500}
     promql_expr_test:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
         eval_time: 1490m
@@ -84,5 +85,6 @@ tests:
           - {labels: '{alertname="FleetgradReturnBelowThermostat", job="fleetgrad-k"}', value: 1}
           - {labels: '{alertname="FleetgradReturnDropped", job="fleetgrad-l"}', value: 1}
           - {labels: '{alertname="FleetgradEvaluationMissing", job="fleetgrad-m"}', value: 1}
+          - {labels: '{alertname="FleetgradDiskSlow", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}

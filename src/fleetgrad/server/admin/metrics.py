@@ -53,6 +53,7 @@ class ReplicaMetrics(Collector):
     thermostat_return: float | None
     archive_bytes: int
     disk_free_bytes: int
+    disk_sync_seconds: float | None
 
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_replica()
@@ -73,6 +74,7 @@ class ReplicaMetrics(Collector):
         )
         yield _create_gauge("archive_bytes", "Size of the archive on disk.", self.archive_bytes)
         yield _create_gauge("disk_free_bytes", "Free space in the data directory.", self.disk_free_bytes)
+        yield _create_gauge("disk_sync_seconds", "Median time to sync a write.", self.disk_sync_seconds)
 
     def _collect_gateway(self) -> Iterator[Metric]:
         workers = {str(index): worker for index, worker in enumerate(self.workers) if worker}

@@ -146,7 +146,8 @@ class Monitor:
         head_index = None
         with contextlib.suppress(EtcdError):
             head_index = await self._log.confirm_head()
-        workers, leader, statistics, device_counts, commit_unix_time = await asyncio.gather(
+        report, workers, leader, statistics, device_counts, commit_unix_time = await asyncio.gather(
+            self._collector.fetch_report(self._config.address),
             self._collector.fetch_workers(self._config.address),
             self._collector.fetch_leader_name(),
             self._update_statistics(),
@@ -175,5 +176,6 @@ class Monitor:
                 path.stat().st_size for path in archive_path.parent.glob(f"{archive_path.name}*")
             ),
             disk_free_bytes=shutil.disk_usage(self._config.data_path).free,
+            disk_sync_seconds=report.disk_sync_seconds if report else None,
         )
         return 200, generate_latest(metrics)
