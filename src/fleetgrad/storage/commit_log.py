@@ -10,6 +10,7 @@ import zlib
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
+from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.storage.etcd_client import (
     MAX_RESPONSE_BYTES,
@@ -33,7 +34,6 @@ __all__ = [
     "TrimmedError",
 ]
 
-MAX_ENTRY_BYTES = 1 << 20
 KEY_PREFIX = b"/fleetgrad/v1/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"

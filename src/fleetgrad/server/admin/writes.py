@@ -9,6 +9,7 @@ import msgspec
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.entries import (
+    ChainError,
     Device,
     Enrolment,
     Entry,
@@ -22,11 +23,10 @@ from fleetgrad.coordinator.entries import (
     Rollback,
     Round,
     encode_entry,
-    hash_entry,
 )
 from fleetgrad.coordinator.job import create_job_update
 from fleetgrad.coordinator.rollback import create_rollback
-from fleetgrad.coordinator.state import apply_entry
+from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api, documents
@@ -220,5 +220,8 @@ def plan_write(
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0))
     entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body)
     data = encode_entry(entry)
-    apply_entry(state, entry, hash_entry(data))  # an entry that archives reject would stop the log
+    try:
+        validate_entry(archive, data)
+    except ChainError as error:
+        raise InputError(f"{type(request).__name__} would make an invalid entry: {error}") from error
     return WritePlan(_describe_write(archive, entry), data, body)
