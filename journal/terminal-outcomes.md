@@ -24,7 +24,12 @@ The first design answered `stale` at the gateway, from the committed minimum bas
 the minimum only rises, but it is not stable: the same key can later be applied with another digest, or the
 device can be revoked, and the retry would then say `conflict` or `revoked`. So a stale submission waits for its
 slot like any other and is refused by a log entry. Slots and a cap of four per agent bound what an attacker can
-add to the log this way. Only `conflict`, `revoked` and `malformed` are derived, each from facts that cannot change.
+add to the log this way. Only `conflict` and `revoked` are derived, each from facts that cannot change.
+
+Until 0.4.0 `malformed` was derived too, from the payload. A query has no payload, so it got `unknown`, or `conflict` once the number was
+reused, and the checker was given an exemption instead of the protocol a fix. Refusing the whole request would have been stable, but agents
+in the field then stay silent for an hour and never drop the submission. It is now recorded like `stale`. The price is that a firmware
+developer waits for one slot to see the error.
 
 A base version above the head is not terminal, because that version will exist later. It gets `catching_up`.
 

@@ -52,7 +52,7 @@ def test_flooding_agent_is_limited_without_affecting_others():
 
 
 @pytest.mark.parametrize("gradients", [{0: b"short"}, {0: b""}, {9999: None}])
-def test_malformed_gradient_is_refused(gradients):
+def test_malformed_gradient_is_refused_for_ever(gradients):
     coordinator = Coordinator()
     client = coordinator.clients[0]
     submission = client.create_submission()
@@ -60,8 +60,12 @@ def test_malformed_gradient_is_refused(gradients):
     submission.gradients = {
         index: valid_gradient if data is None else data for index, data in gradients.items()
     }
-    assert client.submit(submission).code == OutcomeCode.MALFORMED
-    assert coordinator.list_candidates() == []
+    assert client.submit(submission).code == OutcomeCode.PENDING
+    assert coordinator.close_round().row_count == 0
+    assert client.submit(client.create_submission(sequence=submission.sequence)).code == OutcomeCode.CONFLICT
+    for gateway_index in (0, 1):
+        assert client.query(submission, gateway_index).code == OutcomeCode.MALFORMED
+        assert client.submit(submission, gateway_index).code == OutcomeCode.MALFORMED
 
 
 def test_incompatible_firmware_is_told_so():

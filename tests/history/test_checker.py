@@ -117,6 +117,14 @@ CLIENT_CASES = {
         create_submission(0, OutcomeCode.MALFORMED) + create_submission(1, APPLIED, 1),
         ["outcome_final"],
     ),
+    "malformed then conflict": (
+        create_submission(0, OutcomeCode.MALFORMED) + create_submission(1, OutcomeCode.CONFLICT),
+        ["outcome_final"],
+    ),
+    "malformed then unknown": (
+        create_submission(0, OutcomeCode.MALFORMED) + create_submission(1, OutcomeCode.UNKNOWN),
+        ["outcome_final"],
+    ),
     "pending after a refusal": (
         create_submission(0, STALE) + create_submission(1, PENDING),
         ["outcome_final"],

@@ -89,7 +89,7 @@ def test_round_with_too_few_rows_waits_for_more(tmp_path):
     replica = Replica(tmp_path / "archive.sqlite", round_seconds=30)
     pulls = iter([[], replica.coordinator.list_candidates()])
 
-    async def collect_candidates(state):
+    async def collect_candidates(state, suspected_urls):
         return next(pulls)
 
     replica.collect_candidates = collect_candidates

@@ -9,6 +9,7 @@ The caller owns sockets and time. It repeats:
 Step 2 is what makes a served version the latest committed one. Times are in fleet seconds.
 """
 
+import dataclasses
 import heapq
 import hmac
 import math
@@ -284,7 +285,8 @@ class Gateway:
         spec = self._committed.state.spec
         for block_index, gradient in submission.gradients.items():
             if block_index >= spec.block_count or not is_valid_encoding(spec, gradient):
-                return Outcome(submission.sequence, OutcomeCode.MALFORMED)
+                # A round records the refusal, so that a query, which has no payload, gets it too.
+                submission = dataclasses.replace(submission, gradients={})
         if outcome := self._find_terminal_outcome(session, submission.sequence, digest):
             return outcome
         self.pending.add(session.agent_index, submission, digest)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from fleetgrad.protocol.messages import Submission
+from fleetgrad.protocol.messages import OutcomeCode, Submission
 
 MAX_PENDING_PER_AGENT = 4
 MAX_PENDING_AGENTS = 200_000
@@ -19,6 +19,12 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: bytes
     gradient: bytes
     """The encoded gradient of the active block; empty if the submission does not have that block."""
+    is_malformed: bool = False
+
+    @property
+    def refusal_code(self) -> OutcomeCode:
+        """The outcome if it cannot be a row of the round."""
+        return OutcomeCode.MALFORMED if self.is_malformed else OutcomeCode.STALE
 
 
 class PendingSubmissions:
@@ -30,7 +36,10 @@ class PendingSubmissions:
         return len(self._queues)
 
     def add(self, agent_index: int, submission: Submission, digest: bytes) -> None:
-        """Hold `submission`, unless its key is already held or a limit is reached."""
+        """Hold `submission`, unless its key is already held or a limit is reached.
+
+        One without gradients stands for a malformed one.
+        """
         queue = self._queues.get(agent_index)
         if queue is None:
             if len(self._queues) < MAX_PENDING_AGENTS:
@@ -67,6 +76,7 @@ class PendingSubmissions:
                 submission.base_version,
                 digest,
                 submission.gradients.get(block_index, b""),
+                not submission.gradients,
             )
             for agent_index, queue in self._queues.items()
             if has_slot(agent_index)

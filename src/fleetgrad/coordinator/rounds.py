@@ -194,7 +194,7 @@ def compute_round(
     selection = select_candidates(committed, candidates)
     quarantined = committed.list_quarantined()
     decisions = [
-        (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else OutcomeCode.STALE)
+        (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else candidate.refusal_code)
         for candidate in selection.stale
     ]
     decided_result = None

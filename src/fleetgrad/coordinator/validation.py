@@ -63,7 +63,7 @@ def _validate_round(committed: CommittedState, body: Round) -> None:
         list(zip(agent_indexes.tolist(), sequences.tolist(), strict=True))
     ):
         raise ChainError(f"{name} decides a submission for the second time")
-    codes = [OutcomeCode.STALE, OutcomeCode.FILTERED, OutcomeCode.SUPERSEDED]
+    codes = [OutcomeCode.STALE, OutcomeCode.MALFORMED, OutcomeCode.FILTERED, OutcomeCode.SUPERSEDED]
     if not np.isin(table["code"], [*codes, OutcomeCode.APPLIED] if body.step else codes).all():
         raise ChainError(f"{name} records an outcome that it cannot decide")
     base_versions = table["base_version"][table["code"] == OutcomeCode.APPLIED]

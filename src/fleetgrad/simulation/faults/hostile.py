@@ -11,7 +11,6 @@ from fleetgrad.protocol.envelope import NONCE_SIZE, SessionKeys, compute_agent_i
 from fleetgrad.protocol.messages import (
     EMPTY_COOKIE,
     Fetch,
-    OutcomeCode,
     Query,
     Refusal,
     Reply,
@@ -70,7 +69,7 @@ class HostileClient:
         self._cookie = reply.cookie
         if isinstance(reply, Reply):
             for outcome in reply.outcomes:
-                if outcome.code.is_terminal and outcome.code != OutcomeCode.MALFORMED:
+                if outcome.code.is_terminal:
                     self._decided_sequence = max(self._decided_sequence, outcome.sequence)
             if reply.part is not None and reply.part.target_version > self._version:
                 self._version = reply.part.target_version

@@ -33,8 +33,6 @@ class PayloadView(Struct, gc=False):
     first_terminal_time: float = math.inf
     last_undecided_time: float = -math.inf
     """When the last request was sent whose reply had no terminal outcome for it."""
-    is_malformed: bool = False
-    """Kept apart from `outcomes`: a query has no payload, so its reply cannot repeat this refusal."""
 
 
 class _HostTimeline:
@@ -149,9 +147,7 @@ class ClientView:
         self._findings.checked_counts[Promise.OUTCOME_FINAL] += len(subjects)
         for (sequence, digest), (_, code, value) in zip(subjects, reply.outcomes, strict=True):
             payload = self.payloads[request.agent, sequence, digest]
-            if code == OutcomeCode.MALFORMED:
-                payload.is_malformed = True
-            elif code in _TERMINAL_CODES:
+            if code in _TERMINAL_CODES:
                 payload.first_terminal_time = min(payload.first_terminal_time, reply.time)
                 if (code, value) not in payload.outcomes:
                     payload.outcomes += ((code, value),)
@@ -203,11 +199,8 @@ class ClientView:
 
     def _check_outcomes_are_final(self, clock_skew_seconds: float) -> None:
         for (agent, sequence, _), payload in self.payloads.items():
-            is_applied = any(code == OutcomeCode.APPLIED for code, _ in payload.outcomes)
             if len(payload.outcomes) > 1:
                 problem = f"got different outcomes: {', '.join(map(format_outcome, payload.outcomes))}"
-            elif payload.is_malformed and is_applied:
-                problem = "was refused as malformed and applied"
             elif payload.last_undecided_time > payload.first_terminal_time + clock_skew_seconds:
                 problem = f"was undecided again after it was {format_outcome(payload.outcomes[0])}"
             else:

@@ -206,10 +206,7 @@ class LogView:
         for (agent, sequence, digest), payload in clients.payloads.items():
             expected = self._find_expected_outcome(agent, sequence, digest)
             is_applied = expected is not None and expected[0] == OutcomeCode.APPLIED
-            outcomes = payload.outcomes
-            if payload.is_malformed and is_applied:
-                outcomes += ((OutcomeCode.MALFORMED, 0),)
-            for outcome in outcomes:
+            for outcome in payload.outcomes:
                 self._findings.checked_counts[Promise.OUTCOME_COMMITTED] += 1
                 if outcome != expected:
                     is_refusal_applied = is_applied and outcome[0] != OutcomeCode.APPLIED
