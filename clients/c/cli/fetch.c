@@ -77,7 +77,7 @@ fetch_result fetch_policy(udp_connection *connection) {
     }
     policy->version = context.session->highest_version_seen = header->target_version;
     save_session(connection->store);
-    if (header->base_version != header->target_version)
+    if (header->base_version == 0 || header->base_version != header->target_version)
         save_policy(connection->store);
     free(data);
     free(is_part_received);

@@ -116,7 +116,7 @@ class PolicySync:
 
     def _should_replace_download(self, download: Download, fetch: Fetch) -> bool:
         current = self.download
-        if download.target_version <= self.verified.version:
+        if download.target_version <= self.verified.version and self.verified.coefficients.blocks:
             return False
         if current is None or fetch.target_version == current.target_version:
             return True  # in the second case, the coordinator no longer has the current base or target

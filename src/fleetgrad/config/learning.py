@@ -25,10 +25,17 @@ class PolicyConfig(Section, frozen=True):
     """Exploration noise on continuous actions in [-1, 1]. If 0, the task's own `action_std`, or else 0.3."""
     initial_weights: str = ""
     """Path of a safetensors file with the parameters of version 0. If empty, they come from `seed`."""
+    initial_schedule: str = ""
+    """Import path of the schedule that version 0 imitates, or "none".
+
+    If empty, the building task imitates the tuned pre-cooling, unless `initial_weights` is set.
+    """
 
     def __post_init__(self) -> None:
         if self.block_count & (self.block_count - 1):
             raise ValueError(f"block_count={self.block_count} is not a power of two")
+        if self.initial_weights and self.initial_schedule not in ("", "none"):
+            raise ValueError(f"initial_schedule={self.initial_schedule!r} conflicts with initial_weights")
         weight_count = sum(first * second for first, second in pairwise(self.hidden_sizes))
         if weight_count > MAX_HIDDEN_WEIGHT_COUNT or len(self.hidden_sizes) > MAX_LAYER_COUNT:
             raise ValueError(

@@ -6,7 +6,9 @@ import msgspec
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.errors import FleetgradError
+from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.policy.update_codec import decode_update
 from fleetgrad.protocol.messages import DeviceSettings
 
 ENTRY_FORMAT_VERSION = 1
@@ -24,7 +26,7 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Genesis(_Record, frozen=True, tag="genesis"):
-    """Creates version 0, whose coefficients are all zero."""
+    """Creates version 0."""
 
     job_json: bytes
     spec: PolicySpec
@@ -34,6 +36,12 @@ class Genesis(_Record, frozen=True, tag="genesis"):
     job_inputs: bytes = b""
     """An encoded `job.JobInputs`. Empty before release 0.5.0. This entry never passes through etcd."""
     device_settings: DeviceSettings | None = None
+    initial_update: bytes = b""
+    """The coefficients of version 0, in the format of `policy.update_codec`."""
+
+    def decode_coefficients(self) -> Coefficients:
+        blocks = decode_update(self.initial_update, self.spec.block_size, self.spec.block_count)
+        return Coefficients(self.spec.block_size).add_deltas(blocks)
 
 
 class Step(_Record, frozen=True):

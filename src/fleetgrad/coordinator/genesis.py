@@ -8,10 +8,12 @@ from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.coordinator.job_inputs import capture_job
 from fleetgrad.coordinator.slots import choose_first_window_rounds
 from fleetgrad.coordinator.state import create_entry
+from fleetgrad.learning.imitation import create_initial_coefficients
+from fleetgrad.policy.update_codec import encode_update
 
 
 def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
-    _, inputs, _, basis = capture_job(job)
+    _, inputs, task, basis = capture_job(job)
     config = job.coordinator
     genesis = Genesis(
         msgspec.json.encode(job),
@@ -20,5 +22,6 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
         choose_first_window_rounds(config),
         job_inputs=msgspec.msgpack.encode(inputs),
         device_settings=create_device_settings(job, inputs.action_std),
+        initial_update=encode_update(create_initial_coefficients(job.policy, basis, task).blocks),
     )
     return create_entry(None, genesis, unix_time)

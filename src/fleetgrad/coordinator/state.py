@@ -24,7 +24,6 @@ from fleetgrad.coordinator.entries import (
     hash_job,
 )
 from fleetgrad.coordinator.slots import SlotSpan, Window, choose_window_rounds
-from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import DeviceSettings, get_active_block
 
@@ -149,7 +148,7 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             spec=body.spec,
             config=body.config,
             windows=(Window(0, 0, body.first_window_rounds or usual_rounds),),
-            policy_digest=Coefficients(body.spec.block_size).digest,
+            policy_digest=body.decode_coefficients().digest,
             round_unix_time=entry.unix_time,
             next_close_seconds=body.config.round_seconds,
             job_index=entry.index if body.job_inputs else 0,

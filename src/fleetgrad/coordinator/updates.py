@@ -41,7 +41,9 @@ class UpdateSource:
     def _create_parts(self, base_version: int, target_version: int) -> list[UpdatePart]:
         if base_version > target_version or not self._committed.has_version(base_version):
             base_version = 0
-        base, target = self._get_coefficients(base_version), self._get_coefficients(target_version)
+        target = self._get_coefficients(target_version)
+        # As a base, version 0 stands for a device that has no policy yet.
+        base = self._get_coefficients(base_version) if base_version else Coefficients(target.block_size)
         data = b"".join(self._encode_block_delta(i, base, target) for i in target.list_changed_blocks(base))
         chunks = [data[offset : offset + PART_SIZE] for offset in range(0, len(data), PART_SIZE)] or [b""]
         return [

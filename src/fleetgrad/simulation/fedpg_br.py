@@ -11,14 +11,20 @@ from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, Step
+from fleetgrad.envs.factory import create_task
+from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.fedpg_br import FedPgBrLearner
 from fleetgrad.learning.fedpg_br_basis import ParameterBasis
+from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.simulation.fedpg_br_network import BroadcastNetwork
 from fleetgrad.simulation.gradients import GradientJob, Trainer
@@ -32,9 +38,9 @@ _MIN_HISTORY_LENGTH = 64
 
 
 class _FullGradientTrainer(Trainer):
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, initial_parameters: FloatArray) -> None:
         super().__init__(scenario)
-        self.basis: ParameterBasis = ParameterBasis(self.basis)
+        self.basis: ParameterBasis = ParameterBasis(BlockBasis(self.basis.spec, initial_parameters))
         self._get_parameters = lru_cache(_MIN_HISTORY_LENGTH)(self.basis.reconstruct)
 
 
@@ -59,8 +65,15 @@ def _map_rows(path: Path, row_count: int, parameter_count: int) -> FloatArray:
 
 
 class _Worker:
-    def __init__(self, scenario: Scenario, path: Path, first_chunk_index: int, worker_count: int) -> None:
-        self._trainer = _FullGradientTrainer(scenario)
+    def __init__(
+        self,
+        scenario: Scenario,
+        initial_parameters: FloatArray,
+        path: Path,
+        first_chunk_index: int,
+        worker_count: int,
+    ) -> None:
+        self._trainer = _FullGradientTrainer(scenario, initial_parameters)
         self._path, self._first_chunk_index, self._worker_count = path, first_chunk_index, worker_count
         self._history = _History(scenario, self._trainer.basis.spec.parameter_count)
         self._rows = np.empty((0, 0), np.float32)
@@ -118,9 +131,17 @@ def _describe_iteration(index: int, result: StepResult | None) -> Round:
     return Round(index, step, b"", "", True, len(result.accepted), 0, 0, 0, 0.0, dict(result.diagnostics))
 
 
+def _create_initial_parameters(scenario: Scenario) -> FloatArray:
+    """Return version 0 of the default algorithm with the default blocks."""
+    config = replace(scenario.policy, block_count=PolicyConfig().block_count)
+    task = create_task(scenario.environment)
+    basis = create_basis(config, task)
+    return basis.reconstruct(create_initial_coefficients(config, basis, task))
+
+
 def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: ProgressCallback) -> RunResult:
     start_time = time.monotonic()
-    trainer = _FullGradientTrainer(scenario)
+    trainer = _FullGradientTrainer(scenario, _create_initial_parameters(scenario))
     basis, config = trainer.basis, scenario.fedpg_br
     iteration_seconds = config.iteration_rounds * scenario.coordinator.round_seconds
     iteration_count = max(int(scenario.hours * 3600 / iteration_seconds + 1e-9), 1)
@@ -135,7 +156,8 @@ def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: Progres
         threadpool_limits(1),
         ThreadPoolExecutor(worker_count) as executor,
         WorkerPool(
-            _Worker, [(scenario, Path(file.name), index, process_count) for index in range(process_count)]
+            _Worker,
+            [(scenario, parameters, Path(file.name), index, process_count) for index in range(process_count)],
         ) as pool,
     ):
         recorder.record_policy(0.0, 0, parameters)

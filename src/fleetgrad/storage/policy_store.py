@@ -2,17 +2,17 @@
 
 import contextlib
 from collections import OrderedDict
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 from fleetgrad.arrays import IntArray
-from fleetgrad.coordinator.entries import ChainError, Step
+from fleetgrad.coordinator.entries import ChainError, Genesis, Step
 from fleetgrad.coordinator.updates import RECENT_VERSION_COUNT
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Block, Coefficients, create_block
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update, encode_update
 from fleetgrad.storage.archive_database import ArchiveDatabase
-from fleetgrad.storage.entry_store import EntryStore
+from fleetgrad.storage.entry_store import GENESIS_INDEX, EntryStore
 
 _CHECKPOINT_INTERVAL = 16
 _CACHED_OLD_VERSION_COUNT = 4
@@ -36,6 +36,12 @@ class PolicyStore:
         self._old_versions: OrderedDict[int, Coefficients] = OrderedDict()
         self._get_block = lru_cache(_CACHED_BLOCK_COUNT)(self._read_block)
 
+    @cached_property
+    def _initial_coefficients(self) -> Coefficients:
+        genesis = self._entries.read_entry(GENESIS_INDEX).body
+        assert isinstance(genesis, Genesis)
+        return genesis.decode_coefficients()
+
     def has_version(self, version: int) -> bool:
         return version == 0 or bool(self._find_in_cache(version) or self._entries.find_version_entry(version))
 
@@ -53,7 +59,7 @@ class PolicyStore:
             step_entry = entry if step_version == version else self._entries.find_version_entry(step_version)
             if step_entry and step_entry.step:
                 coefficients = coefficients.add_deltas(self._decode_update(step_entry.step.update))
-        expected = entry.step.policy_digest if entry.step else Coefficients(self._spec.block_size).digest
+        expected = entry.step.policy_digest if entry.step else self._initial_coefficients.digest
         if coefficients.digest != expected:
             raise self._database.report_damage(f"table=checkpoints contradicts version={version}")
         self._store_in_cache(version, coefficients)
@@ -124,5 +130,6 @@ class PolicyStore:
             self._spec.block_count,
             checkpoint_version,
         )
-        blocks = [None if version is None else self._get_block(index, version) for index, version in rows]
+        initial = {i: create_block(i, values) for i, values in self._initial_coefficients.blocks.items()}
+        blocks = [initial.get(i) if version is None else self._get_block(i, version) for i, version in rows]
         return Coefficients(self._spec.block_size, blocks)

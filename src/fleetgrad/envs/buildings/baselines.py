@@ -8,6 +8,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
 from fleetgrad.envs.buildings.problem import ControlProblem
+from fleetgrad.errors import InputError
 
 
 class PrecoolingSchedule(NamedTuple):
@@ -79,6 +80,18 @@ def create_precooling_planner(days: Days) -> Callable[[PrecoolingSchedule], Floa
 def plan_tuned_precooling(days: Days) -> FloatArray:
     """The default `Schedule`."""
     return create_precooling_planner(days)(TUNED_SCHEDULE)
+
+
+def plan_schedule_actions(schedule: Schedule, days: Days) -> FloatArray:
+    """Return the validated actions of an operator's `schedule`, limited to [-1, 1]."""
+    actions = np.asarray(schedule(days) if callable(schedule) else None)
+    shape = days.prices.shape
+    if actions.shape not in (shape, HOURS.shape) or actions.dtype.kind not in "fi" or np.isnan(actions).any():
+        raise InputError(
+            f"schedule={schedule!r} gave {actions.dtype} values with shape {actions.shape}; "
+            f"expected a function that returns numbers other than NaN with shape {shape} or {HOURS.shape}"
+        )
+    return np.broadcast_to(actions, shape).clip(-1.0, 1.0)
 
 
 def _search_action(compute_return: Callable[[float], float]) -> float:

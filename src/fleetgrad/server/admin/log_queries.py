@@ -81,7 +81,7 @@ def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSumma
         filtered_count=counts[OutcomeCode.FILTERED],
         stale_count=counts[OutcomeCode.STALE],
         policy_digest=(
-            step.policy_digest if step else Coefficients(archive.state.spec.block_size).digest
+            step.policy_digest if step else archive.get_coefficients(0).digest
         ).hex(),
     )
 

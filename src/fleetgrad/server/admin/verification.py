@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.coordinator.entries import ChainError, decode_entry, hash_entry
+from fleetgrad.coordinator.entries import ChainError, Genesis, decode_entry, hash_entry
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
@@ -50,9 +50,11 @@ def verify_log(pages: Iterable[list[bytes]], checks_policies: bool = True) -> Lo
                 entry = decode_entry(data)
                 state = apply_entry(state, entry, hash_entry(data))
                 version_count += entry.step is not None
-                if entry.step and checks_policies:
+                if isinstance(entry.body, Genesis) and checks_policies:
+                    coefficients = entry.body.decode_coefficients()
+                if entry.step and coefficients:
                     deltas = decode_update(entry.step.update, state.spec.block_size, state.spec.block_count)
-                    coefficients = (coefficients or Coefficients(state.spec.block_size)).add_deltas(deltas)
+                    coefficients = coefficients.add_deltas(deltas)
                     if coefficients.digest != entry.step.policy_digest:
                         raise ChainError(f"the weights of version={state.version} do not match policy_digest")
             except (ChainError, ValueError) as error:

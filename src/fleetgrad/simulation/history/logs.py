@@ -77,9 +77,9 @@ class LogView:
 
     def _add_entry(self, entry: Entry) -> None:
         match entry.body:
-            case Genesis(spec=spec, config=config):
+            case Genesis(config=config) as genesis:
                 self._config = config
-                self._policy_digests[0] = Coefficients(spec.block_size).digest.hex()
+                self._policy_digests[0] = genesis.decode_coefficients().digest.hex()
             case Reconfiguration(config=config):
                 self._config = config
             case Enrolment(devices=devices):
