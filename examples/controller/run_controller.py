@@ -7,6 +7,7 @@ Only `SimulatedBuilding` needs the full fleetgrad distribution; the rest runs on
 """
 
 import argparse
+import datetime
 import itertools
 import logging
 import time
@@ -15,51 +16,61 @@ from pathlib import Path
 
 import numpy as np
 
-from fleetgrad.agent.actor import Actor
+from fleetgrad.agent.building import BuildingController, DayPlan, Readings
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.agent.runtime import AgentRuntime
-from fleetgrad.agent.thermostat import Thermostat
 from fleetgrad.config.environment import EnvironmentConfig
-from fleetgrad.envs.factory import create_task
+from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.policy.basis import BlockBasis
 
-STEPS_PER_DAY = 24
-THERMOSTAT = Thermostat(preferred_temperature=24.0, min_setpoint=21.0, max_setpoint=27.0)
+FIRST_DATE = datetime.date(2026, 7, 1)
 
 
 class SimulatedBuilding:
-    def __init__(self):
-        self._task = create_task(EnvironmentConfig())
+    def __init__(self, member_index=0):
+        self._task, self._members = BuildingTask(EnvironmentConfig()), np.array([member_index])
+        self._rng = np.random.default_rng(member_index)
+        self.start_day(0)
+        self.nameplate = self._problem.buildings.nameplate
+        self._state, self._load_ratio, self._power = self._problem.initial_state, 0.0, 0.0
 
     def start_day(self, day):
-        self._episode = self._task.start_episodes("fleet", np.array([0]), np.array([day]))
+        self._date = FIRST_DATE + datetime.timedelta(days=day)
+        self._problem = self._task.create_problem("fleet", self._members, np.array([day]))
 
-    def read_observation(self):
-        """Return the scaled observation. A failed sensor gives NaN."""
-        return self._episode.get_observations()[0]
+    def read_plan(self, hour):
+        """Return today's forecast, tariff and occupancy, and the events announced so far."""
+        days = self._problem.days
+        is_event = days.events.is_active & (days.events.announcement_hour <= hour)
+        arrays = (*days.forecast, days.prices, is_event, days.is_occupied)
+        return DayPlan(self._date, *(values[:, 0] for values in arrays))
+
+    def read_sensors(self, hour):
+        """A failed sensor gives NaN."""
+        return Readings(
+            indoor_temperature=self._rng.normal(self._state[0, 0], 0.3),
+            outdoor_temperature=self._problem.days.weather.temperature[hour, 0],
+            load_ratio=self._load_ratio * self._rng.normal(1, 0.1),
+            power=self._power * self._rng.normal(1, 0.05),
+        )
 
     def read_occupant_setpoint(self):
         """Return the temperature on the wall panel while the occupant overrides the schedule, else None."""
 
-    def hold_setpoint(self, temperature, seconds):
-        """Run the equipment for one step and return its reward: minus the cost and the discomfort."""
-        time.sleep(seconds)
-        action = (temperature - THERMOSTAT.preferred_temperature) / THERMOSTAT.action_range
-        rewards, _ = self._episode.step(np.array([[action]]))
-        return float(rewards[0])
+    def hold_setpoint(self, hour, temperature):
+        """Run the equipment for one hour."""
+        model = self._problem.model
+        self._state, cooling = model.advance_state(hour, self._state, temperature)
+        self._load_ratio = (cooling / self.nameplate.cooling_capacity).item()
+        self._power = (cooling / model.coefficient_of_performance[hour]).item()
 
 
-def run_day(building, actor, runtime, step_seconds):
-    total_reward, origins = 0.0, Counter()
-    for _ in range(STEPS_PER_DAY):
-        action = actor.select_action(runtime.policy, building.read_observation())
-        setpoint = THERMOSTAT.choose_setpoint(action, building.read_occupant_setpoint())
-        reward = building.hold_setpoint(setpoint.temperature, step_seconds)
-        actor.record_reward(reward)
-        total_reward += reward
-        origins[setpoint.origin] += 1
-    actor.end_episode()
-    return total_reward, dict(origins)
+def run_hour(building, controller, policy, hour):
+    setpoint = controller.choose_setpoint(
+        policy, building.read_plan(hour), hour, building.read_sensors(hour), building.read_occupant_setpoint()
+    )
+    building.hold_setpoint(hour, setpoint.temperature)
+    return setpoint
 
 
 def main():
@@ -67,20 +78,23 @@ def main():
     parser.add_argument("provisioning_file", type=Path)
     parser.add_argument("state_directory", type=Path)
     parser.add_argument("--step-seconds", type=float, default=3600.0)
-    parser.add_argument("--episodes-per-gradient", type=int, default=4)
     parser.add_argument("--day-count", type=int, help="default: run until interrupted")
     arguments = parser.parse_args()
     logging.basicConfig()
     identity = read_identity(arguments.provisioning_file)
     basis = BlockBasis(identity.spec)
-    actor = Actor(basis, arguments.episodes_per_gradient, discount=1.0)
     building = SimulatedBuilding()
-    with AgentRuntime(identity, arguments.state_directory, basis, actor.source) as runtime:
+    controller = BuildingController(
+        basis, building.nameplate, arguments.state_directory, min_setpoint=20, max_setpoint=29
+    )
+    with AgentRuntime(identity, arguments.state_directory, basis, controller) as runtime:
         for day in itertools.islice(itertools.count(), arguments.day_count):
             building.start_day(day)
-            total_reward, origins = run_day(building, actor, runtime, arguments.step_seconds)
-            version = runtime.policy and runtime.policy.version
-            print(f"day={day} version={version} reward={total_reward:.2f} setpoints={origins}", flush=True)
+            version, origins = runtime.policy and runtime.policy.version, Counter()
+            for hour in range(24):
+                origins[run_hour(building, controller, runtime.policy, hour).origin] += 1
+                time.sleep(arguments.step_seconds)
+            print(f"{day=} {version=} fault={controller.fault.name} setpoints={dict(origins)}", flush=True)
 
 
 if __name__ == "__main__":

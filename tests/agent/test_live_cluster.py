@@ -125,8 +125,8 @@ def test_example_controller_survives_sigkill_and_has_its_episodes_applied(fleet,
                 wait_until(lambda expected_count=expected_count: count_applied() >= expected_count)
             finally:
                 process.kill()
-    assert "fallback" in first_lines[0]
-    assert "fallback" not in first_lines[1]  # the saved policy is in use from the first step
+    assert "version=None" in first_lines[0]
+    assert "version=None" not in first_lines[1]  # the saved policy is in use from the first step
 
 
 def test_both_transports_fail_over_when_their_replica_is_killed(cluster, fleet, monkeypatch):

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.agent.policy_sync import Policy
-from fleetgrad.agent.sources import Gradient, LatestGradient
+from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.estimator import compute_full_gradient
@@ -40,6 +40,7 @@ class Actor:
         self.source = LatestGradient()
         """The gradient source for `AgentRuntime`."""
         self._basis = basis
+        self._spec = basis.spec
         self._episode_count = episode_count
         self._discount = discount
         self._rng = np.random.default_rng()
@@ -50,12 +51,13 @@ class Actor:
         self._is_episode_start = True
 
     def select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
-        """Return None if there is no policy or a value is not finite. The episode is then left out."""
-        spec = self._basis.spec
-        if np.shape(observation) != (spec.observation_size,):
+        """Return None if no policy may act or a value is not finite. The episode is then left out."""
+        if np.shape(observation) != (self._spec.observation_size,):
             raise InputError(
-                f"observation has shape {np.shape(observation)}, expected ({spec.observation_size},)"
+                f"observation has shape {np.shape(observation)}, expected ({self._spec.observation_size},)"
             )
+        if policy is not None and not policy.may_act:
+            policy = None
         is_episode_start, self._is_episode_start = self._is_episode_start, False
         if policy is None or (self._policy and self._policy.version < policy.min_valid_version):
             self._batch = []
@@ -72,10 +74,10 @@ class Actor:
         with np.errstate(all="ignore"):
             observations = np.array([observation], np.float32)
             if self._batch:
-                samples, actions = sample_actions(spec, self._parameters, observations, self._rng)
+                samples, actions = sample_actions(self._spec, self._parameters, observations, self._rng)
                 self._batch[-1].append(_Step(observations[0], samples[0]))
             else:
-                actions = select_actions(spec, self._parameters, observations)
+                actions = select_actions(self._spec, self._parameters, observations)
         is_valid = np.isfinite(observations).all() and np.isfinite(actions).all()
         return np.asarray(actions[0]) if is_valid else None
 
@@ -90,13 +92,14 @@ class Actor:
             return
         episodes, self._batch = list(filter(_is_finite, self._batch)), []
         if len(episodes) >= _MIN_EPISODE_COUNT:
-            spec, trajectories = self._basis.spec, _pad_episodes(episodes)
+            spec, trajectories = self._spec, _pad_episodes(episodes)
             values = compute_full_gradient(spec, self._parameters, trajectories, discount=self._discount)
             self.source.put_gradient(Gradient(self._policy, values))
 
     def _load_policy(self, policy: Policy) -> None:
         if self._policy is None or self._policy.version != policy.version:
             self._policy, self._parameters = policy, self._basis.reconstruct(policy.coefficients)
+            self._spec = get_exploring_spec(self._basis.spec, policy)
 
 
 def _is_finite(steps: list[_Step]) -> bool:

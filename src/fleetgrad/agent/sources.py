@@ -1,7 +1,7 @@
 """Where a controller's gradients come from: a simulated task, or the episodes of a real building."""
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -9,9 +9,10 @@ import numpy as np
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.task import Task
+from fleetgrad.envs.task import EpisodeSource
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.spec import PolicySpec
 
 
 class Gradient(NamedTuple):
@@ -26,19 +27,24 @@ class GradientSource(Protocol):
         """Return a gradient that was not returned before, or None to skip the slot."""
 
 
+def get_exploring_spec(spec: PolicySpec, policy: Policy) -> PolicySpec:
+    """Return the provisioned `spec` with the exploration noise that the job had at `policy`."""
+    return replace(spec, action_std=policy.settings.action_std) if policy.settings else spec
+
+
 @dataclass
 class TaskSource:
     """Runs new episodes of one member of a task for every slot."""
 
     basis: BlockBasis
-    task: Task
+    task: EpisodeSource
     member_index: int
     episode_count: int
     discount: float
 
     def provide_gradient(self, request: GradientRequest) -> Gradient:
         (values,) = estimate_full_gradients(
-            self.basis.spec,
+            get_exploring_spec(self.basis.spec, request.policy),
             self.basis.reconstruct(request.policy.coefficients),
             self.task,
             [self.member_index],

@@ -1,6 +1,6 @@
 """The interface between a control task and the code that trains on it. Imports only NumPy."""
 
-from typing import Any, Literal, NamedTuple, Protocol, cast, runtime_checkable
+from typing import Any, Literal, NamedTuple, Protocol, TypeVar, cast, runtime_checkable
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.policy.spec import ActionKind
@@ -56,17 +56,8 @@ class DifferentiableEpisodes(EpisodeBatch, Protocol):
         """
 
 
-class Task(Protocol):
-    """A family of control problems. Each member is one controller's own environment."""
-
-    @property
-    def observation_names(self) -> tuple[str, ...]: ...
-
-    @property
-    def action_size(self) -> int: ...
-
-    @property
-    def action_kind(self) -> ActionKind: ...
+class EpisodeSource(Protocol):
+    """The part of a task that a gradient estimate needs."""
 
     @property
     def horizon(self) -> int:
@@ -81,6 +72,19 @@ class Task(Protocol):
         rows. The member index fixes the dynamics; the episode seed fixes weather and initial state.
         """
 
+
+class Task(EpisodeSource, Protocol):
+    """A family of control problems. Each member is one controller's own environment."""
+
+    @property
+    def observation_names(self) -> tuple[str, ...]: ...
+
+    @property
+    def action_size(self) -> int: ...
+
+    @property
+    def action_kind(self) -> ActionKind: ...
+
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
         """Return each member's group, such as its building type, for per-group results."""
 
@@ -93,7 +97,10 @@ class Task(Protocol):
         """
 
 
-def get_training_task(task: Task) -> Task:
+Source = TypeVar("Source", bound=EpisodeSource)
+
+
+def get_training_task(task: Source) -> Source:
     """Return the task's optional `training_task`, whose fleet population is the controllers' own models.
 
     A wrapper that forwards attributes is returned as it is, so wrap the result of this function.

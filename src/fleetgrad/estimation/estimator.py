@@ -7,7 +7,13 @@ from typing import NamedTuple, NotRequired, TypedDict, Unpack, cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task, get_training_task
+from fleetgrad.envs.task import (
+    DifferentiableEpisodes,
+    EpisodeBatch,
+    EpisodeSource,
+    Population,
+    get_training_task,
+)
 from fleetgrad.estimation.advantages import (
     assign_seed_indexes,
     compute_advantages,
@@ -105,12 +111,16 @@ def _iterate_score_terms(
 
 
 def _start_episodes(
-    task: Task, population: Population, member_indexes: IntArray, episode_count: int, rng: np.random.Generator
+    task: EpisodeSource,
+    population: Population,
+    member_indexes: IntArray,
+    episode_count: int,
+    rng: np.random.Generator,
 ) -> tuple[EpisodeBatch, bool]:
     """Return the members' episodes and whether they are differentiable. If not, they share seeds."""
     rows = member_indexes.repeat(episode_count)
     seeds = rng.integers(2**31, size=(len(member_indexes), episode_count))
-    if getattr(task, "has_derivatives", False) and task.action_kind == "continuous":
+    if getattr(task, "has_derivatives", False):
         batch = task.start_episodes(population, rows, seeds.ravel())
         # A wrapper must define the method itself: a forwarded one would ignore what the wrapper changes.
         if hasattr(type(batch), "backpropagate_step"):
@@ -121,7 +131,7 @@ def _start_episodes(
 def estimate_gradients(
     spec: PolicySpec,
     parameters: MemberParameters,
-    task: Task,
+    task: EpisodeSource,
     member_indexes: IntArray | Sequence[int],
     rng: np.random.Generator,
     *,
@@ -172,7 +182,7 @@ def _sum_weighted_deltas(weights: FloatArray, term_deltas: list[list[FloatArray]
 def estimate_full_gradients(
     spec: PolicySpec,
     parameters: MemberParameters,
-    task: Task,
+    task: EpisodeSource,
     member_indexes: IntArray | Sequence[int],
     rng: np.random.Generator,
     **options: Unpack[EstimatorOptions],
@@ -185,7 +195,7 @@ def estimate_full_gradients(
 def estimate_block_gradients(
     basis: BlockBasis,
     parameters: MemberParameters,
-    task: Task,
+    task: EpisodeSource,
     member_indexes: IntArray | Sequence[int],
     block_indexes: Sequence[Sequence[int]],
     rng: np.random.Generator,

@@ -10,7 +10,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.task import EpisodeBatch, Population, Task
 from fleetgrad.policy.heads import SampleArray, create_head
-from fleetgrad.policy.network import compute_activations, split_layers
+from fleetgrad.policy.network import compute_activations, select_actions, split_layers
 from fleetgrad.policy.spec import PolicySpec
 
 MemberParameters: TypeAlias = FloatArray | Sequence[FloatArray]
@@ -90,7 +90,7 @@ def list_member_parameters(parameters: MemberParameters, member_count: int) -> S
     return [parameters] * member_count if isinstance(parameters, np.ndarray) else parameters
 
 
-def group_rows(
+def _group_rows(
     spec: PolicySpec, parameters: MemberParameters, row_count: int
 ) -> list[tuple[list[FloatArray], slice]]:
     """Return the layers and the rows of each run of members that share one parameter array."""
@@ -114,7 +114,7 @@ def run_episodes(
     """Run `batch` to its end. The noise of a (row, step) depends only on `rng`, not on `parameters`."""
     head = create_head(spec)
     observations = batch.get_observations()
-    groups = group_rows(spec, parameters, len(observations))
+    groups = _group_rows(spec, parameters, len(observations))
     shape = (len(observations), horizon)
     activations = [
         np.zeros((*shape, spec.observation_size), np.float32),
@@ -141,3 +141,16 @@ def run_episodes(
             break
         observations = batch.get_observations()
     return Trajectories(activations[0], samples, rewards, active, tuple(activations[1:])).trim_padding()
+
+
+def compute_deployed_returns(
+    spec: PolicySpec, parameters: FloatArray, batch: EpisodeBatch, horizon: int
+) -> FloatArray:
+    """Run `batch` to its end without exploration, and return each row's undiscounted return."""
+    returns: FloatArray = np.zeros(1)
+    for _ in range(horizon):
+        rewards, finished = batch.step(select_actions(spec, parameters, batch.get_observations()))
+        returns = returns + rewards
+        if finished.all():
+            break
+    return returns

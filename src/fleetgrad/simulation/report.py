@@ -10,9 +10,12 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round
+from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.task import Task
 from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.learning.imitation import load_schedule
 from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.simulation.device_checks import DeviceChecks, RatedVersion
 from fleetgrad.simulation.statistics import FleetStatistics
 
 
@@ -20,6 +23,10 @@ class CurvePoint(msgspec.Struct):
     hours: float
     version: int
     mean_return: float
+    realized_return: float | None = None
+    """Of buildings whose controllers check each version on their own model. None for other tasks."""
+    latest_version_share: float | None = None
+    """The share of those controllers that act on this version."""
 
 
 class GroupResult(msgspec.Struct):
@@ -41,6 +48,7 @@ class Report(msgspec.Struct, kw_only=True):
     committed_versions: int
     evaluation_episode_count: int
     final_return: float
+    realized_return: float | None = None
     thermostat_return: float
     baseline_returns: dict[str, float]
     returns_by_hour: list[float]
@@ -75,6 +83,12 @@ class RunRecorder:
             task.compute_baseline_returns, self._episode_indexes, self._episode_indexes
         )
         self._evaluations: list[tuple[float, int, Future[FloatArray]]] = []
+        self._device_checks = (
+            DeviceChecks(task, spec, load_schedule(scenario.policy), len(self._episode_indexes))
+            if isinstance(task, BuildingTask)
+            else None
+        )
+        self._ratings: dict[int, Future[FloatArray]] = {}
 
     @property
     def thermostat_return(self) -> float:
@@ -103,6 +117,8 @@ class RunRecorder:
             future = self._executor.submit(
                 evaluate_returns, self._spec, parameters, self._task, indexes, indexes
             )
+            if self._device_checks:
+                self._ratings[version] = self._executor.submit(self._device_checks.rate_version, parameters)
         self._evaluations.append((fleet_seconds / 3600, version, future))
 
     def create_report(
@@ -127,6 +143,7 @@ class RunRecorder:
             versions.append(body.step.version)
             for name, value in body.diagnostics.items():
                 totals.setdefault(name, []).append(value)
+        self._add_realized_returns(curve, versions)
         return Report(
             algorithm=self._scenario.learning.algorithm,
             attack=self._scenario.fleet.attack,
@@ -136,6 +153,7 @@ class RunRecorder:
             committed_versions=len(row_counts) or curve[-1].version - curve[0].version,
             evaluation_episode_count=len(self._episode_indexes),
             final_return=curve[-1].mean_return,
+            realized_return=curve[-1].realized_return,
             thermostat_return=self.thermostat_return,
             baseline_returns={
                 name: float(returns.mean()) for name, returns in self._baselines.result().items()
@@ -160,6 +178,21 @@ class RunRecorder:
             groups=groups,
             curve=curve,
         )
+
+    def _add_realized_returns(self, curve: list[CurvePoint], round_versions: list[int]) -> None:
+        if self._device_checks is None:
+            return
+        returns = {version: future.result() for _, version, future in self._evaluations}
+        versions = np.array([point.version for point in curve])
+        rollback_counts = np.diff(versions - np.searchsorted(round_versions, versions, "right"), prepend=0)
+        rated_versions = [
+            RatedVersion(returns[version], self._ratings[version].result(), count > 0)
+            for version, count in zip(versions.tolist(), rollback_counts.tolist(), strict=True)
+        ]
+        for point, result in zip(
+            curve, self._device_checks.compute_realizations(rated_versions), strict=True
+        ):
+            point.realized_return, point.latest_version_share = result
 
     def _create_group_results(self, statistics: FleetStatistics) -> list[GroupResult]:
         labels = np.array(self._task.get_member_labels("evaluation", self._episode_indexes))

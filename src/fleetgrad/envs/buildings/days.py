@@ -11,6 +11,7 @@ from fleetgrad.envs.hashing import Keys, draw_uniform
 
 HOUR_COUNT = 24
 HOURS = np.arange(HOUR_COUNT, dtype=np.float64)[:, None]
+TYPICAL_MIDNIGHT_OFFSET = 1.2  # K above the preferred temperature
 
 # Streams of `draw_uniform`. Stream 0 of a member key is the building.
 TARIFF_STREAM, WEATHER_STREAM, EVENT_STREAM, OCCUPANCY_STREAM, FORECAST_STREAM, STATE_STREAM = range(1, 7)
@@ -92,3 +93,10 @@ def draw_occupancy(buildings: Buildings, episode_keys: Keys, diversity: float) -
     """Shift each building's usual vacancy by up to an hour."""
     shift = draw_uniform(episode_keys, 1, OCCUPANCY_STREAM)[0] * diversity
     return ~_select_hours(buildings.vacancy_start_hour + shift, buildings.vacancy_hours)
+
+
+def draw_initial_state(typical_temperature: FloatArray, episode_keys: Keys, diversity: float) -> FloatArray:
+    """Draw the (interior, envelope) temperatures at midnight, with shape (2, rows)."""
+    draws = draw_uniform(episode_keys, 2, STATE_STREAM) * diversity
+    interior = typical_temperature + draws[0]
+    return np.array([interior, interior + 0.3 + 0.5 * draws[1]])

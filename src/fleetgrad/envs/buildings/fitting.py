@@ -28,7 +28,6 @@ _RESIDUAL_CORRELATION = 0.4
 _OUTLIER_RESIDUAL = 2.0
 """In standard deviations. Huber's loss is linear beyond it."""
 _WARM_UP_HOURS = 6
-_ITERATION_COUNT = 4
 _MAX_STEP = 0.5
 _DIFFERENCE_STEP = 1e-5
 
@@ -140,7 +139,9 @@ def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
     return fractions
 
 
-def fit_models(nameplate: Nameplate, log: BuildingLog) -> tuple[FittedModels, FloatArray]:
+def fit_models(
+    nameplate: Nameplate, log: BuildingLog, iteration_count: int = 4
+) -> tuple[FittedModels, FloatArray]:
     """Return each building's most probable model, by Gauss-Newton steps from its nameplate, and its errors.
 
     The errors of temperature and cooling are in standard deviations, with shape (buildings, 2, hours).
@@ -149,7 +150,7 @@ def fit_models(nameplate: Nameplate, log: BuildingLog) -> tuple[FittedModels, Fl
     size = len(prior.log_parameters)
     models = FittedModels(prior.log_parameters.copy(), _fit_carnot_fraction(nameplate, log))
     replay, offsets = _Replay(nameplate, log, size + 1), _DIFFERENCE_STEP * np.eye(size, size + 1, 1)
-    for _ in range(_ITERATION_COUNT):
+    for _ in range(iteration_count):
         errors = replay.compute_errors(models, offsets)
         innovations = errors[..., 1:] - _RESIDUAL_CORRELATION * errors[..., :-1]
         innovations[np.isnan(innovations)] = 0

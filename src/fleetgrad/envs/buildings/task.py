@@ -5,58 +5,23 @@ from functools import cached_property, partial
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.envs.buildings import baselines, days
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.observations import OBSERVATION_NAMES, OBSERVATION_SCHEMA, Observer
+from fleetgrad.envs.buildings.episodes import BuildingEpisodes
+from fleetgrad.envs.buildings.observations import OBSERVATION_NAMES, OBSERVATION_SCHEMA
 from fleetgrad.envs.buildings.population import BUILDING_TYPES, draw_buildings
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem, Transition
+from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem
 from fleetgrad.envs.buildings.simulated_logs import FittedModelCache
-from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.envs.hashing import derive_keys, derive_member_keys
 from fleetgrad.envs.task import Population
 from fleetgrad.policy.spec import ActionKind
 
+__all__ = ["BuildingEpisodes", "BuildingTask"]
+
 _TUNING_ROW_COUNT = 512
-
-
-class BuildingEpisodes:
-    """One day per row, from midnight to midnight."""
-
-    def __init__(self, problem: ControlProblem) -> None:
-        self.problem = problem
-        self.transitions: list[Transition] = []
-        self._state = problem.initial_state
-        self._observer = Observer(problem.buildings.nameplate, problem.days, self._state[0])
-        self._state_gradients = np.zeros_like(self._state)
-        self._backpropagated_count = 0
-
-    def get_observations(self) -> FloatArray:
-        return self._observer.get_observations(len(self.transitions))
-
-    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
-        hour, row_count = len(self.transitions), len(actions)
-        if hour == HOUR_COUNT:
-            return np.zeros(row_count), np.ones(row_count, np.bool_)
-        bounded_actions = np.minimum(np.maximum(actions[:, 0], -1.0, dtype=np.float64), 1.0)
-        transition = self.problem.advance_hour(hour, self._state, bounded_actions)
-        self.transitions.append(transition)
-        self._state = transition.state
-        self._observer.record_hour(transition.state[0], transition.cooling)
-        return transition.reward, np.full(row_count, hour == HOUR_COUNT - 1)
-
-    def backpropagate_step(
-        self, reward_gradients: FloatArray, observation_gradients: FloatArray
-    ) -> FloatArray:
-        self._backpropagated_count += 1
-        hour = len(self.transitions) - self._backpropagated_count
-        temperature_gradients, cooling_gradients = self._observer.backpropagate_hour(observation_gradients)
-        self._state_gradients[0] += temperature_gradients
-        self._state_gradients, action_gradients = self.problem.backpropagate_hour(
-            hour, self.transitions[hour], reward_gradients, self._state_gradients, cooling_gradients
-        )
-        return action_gradients[:, None]
 
 
 class BuildingTask:
@@ -80,9 +45,12 @@ class BuildingTask:
     def training_task(self) -> "BuildingTask":
         """This task, with each fleet member's building replaced by the model that its controller fits."""
         task = copy.copy(self)
-        task._fitted_models = FittedModelCache(partial(self.create_problem, "fleet"), self._config.seed)
+        task._fitted_models = self.create_fitted_models("fleet")
         task.training_task = task
         return task
+
+    def create_fitted_models(self, population: Population) -> FittedModelCache:
+        return FittedModelCache(partial(self.create_problem, population), self._config.seed)
 
     def _get_model_error(self, population: Population) -> tuple[float, float]:
         """Return the population's (mismatch, diversity)."""
@@ -108,9 +76,8 @@ class BuildingTask:
             events=days.draw_events(weather, episode_keys, diversity) if events is None else events,
             is_occupied=days.draw_occupancy(buildings, episode_keys, diversity),
         )
-        draws = draw_uniform(episode_keys, 2, days.STATE_STREAM) * diversity
-        interior = buildings.nameplate.preferred_temperature + 1.2 + draws[0]
-        initial_state = np.array([interior, interior + 0.3 + 0.5 * draws[1]])
+        temperature = buildings.nameplate.preferred_temperature + days.TYPICAL_MIDNIGHT_OFFSET
+        initial_state = days.draw_initial_state(temperature, episode_keys, diversity)
         return ControlProblem(buildings, conditions, initial_state, self._config.reward)
 
     def start_episodes(

@@ -11,7 +11,6 @@ from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
 from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.errors import InputError
-from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api, documents
@@ -80,9 +79,7 @@ def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSumma
         applied_count=counts[OutcomeCode.APPLIED],
         filtered_count=counts[OutcomeCode.FILTERED],
         stale_count=counts[OutcomeCode.STALE],
-        policy_digest=(
-            step.policy_digest if step else archive.get_coefficients(0).digest
-        ).hex(),
+        policy_digest=(step.policy_digest if step else archive.get_coefficients(0).digest).hex(),
     )
 
 

@@ -22,7 +22,6 @@ from fleetgrad.coordinator.entries import (
     hash_entry,
 )
 from fleetgrad.coordinator.manifest import ManifestRecord, decode_manifest
-from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.clients import ClientView, TerminalOutcome, format_outcome
 from fleetgrad.simulation.history.files import ReplicaLog

@@ -1,0 +1,46 @@
+"""A control problem as differentiable episodes."""
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.envs.buildings.days import HOUR_COUNT
+from fleetgrad.envs.buildings.observations import Observer
+from fleetgrad.envs.buildings.problem import ControlProblem, Transition
+
+
+class BuildingEpisodes:
+    """One day per row, from midnight to midnight."""
+
+    def __init__(self, problem: ControlProblem) -> None:
+        self.problem = problem
+        self.transitions: list[Transition] = []
+        self._state = problem.initial_state
+        self._observer = Observer(problem.buildings.nameplate, problem.days, self._state[0])
+        self._state_gradients = np.zeros_like(self._state)
+        self._backpropagated_count = 0
+
+    def get_observations(self) -> FloatArray:
+        return self._observer.get_observations(len(self.transitions))
+
+    def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
+        hour, row_count = len(self.transitions), len(actions)
+        if hour == HOUR_COUNT:
+            return np.zeros(row_count), np.ones(row_count, np.bool_)
+        bounded_actions = np.minimum(np.maximum(actions[:, 0], -1.0, dtype=np.float64), 1.0)
+        transition = self.problem.advance_hour(hour, self._state, bounded_actions)
+        self.transitions.append(transition)
+        self._state = transition.state
+        self._observer.record_hour(transition.state[0], transition.cooling)
+        return transition.reward, np.full(row_count, hour == HOUR_COUNT - 1)
+
+    def backpropagate_step(
+        self, reward_gradients: FloatArray, observation_gradients: FloatArray
+    ) -> FloatArray:
+        self._backpropagated_count += 1
+        hour = len(self.transitions) - self._backpropagated_count
+        temperature_gradients, cooling_gradients = self._observer.backpropagate_hour(observation_gradients)
+        self._state_gradients[0] += temperature_gradients
+        self._state_gradients, action_gradients = self.problem.backpropagate_hour(
+            hour, self.transitions[hour], reward_gradients, self._state_gradients, cooling_gradients
+        )
+        return action_gradients[:, None]

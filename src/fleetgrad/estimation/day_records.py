@@ -1,0 +1,150 @@
+"""What a building's controller knows and records about each day."""
+
+import datetime
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field, fields
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.buildings.days import HOUR_COUNT, Days, Events, Weather
+from fleetgrad.envs.buildings.fitting import BuildingLog
+from fleetgrad.envs.buildings.observations import Observer
+from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.errors import InputError
+
+_PLAN_RANGES = {
+    "outdoor_temperatures": (-60, 60),
+    "irradiance": (0, 2),
+    "prices": (-1e6, 1e6),
+    "is_event": (0, 1),
+    "is_occupied": (0, 1),
+}
+_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4))
+
+
+class DayPlan(NamedTuple):
+    """The latest knowledge about today: 24 hourly values from local midnight in each array."""
+
+    date: datetime.date
+    outdoor_temperatures: ArrayLike  # °C, forecast
+    irradiance: ArrayLike  # kW/m², forecast
+    prices: ArrayLike  # currency units per kWh
+    is_event: ArrayLike
+    """True in the hours of the demand-response events that have been announced so far."""
+    is_occupied: ArrayLike
+
+
+class Readings(NamedTuple):
+    """Measurements at the start of an hour. A missing one is NaN."""
+
+    indoor_temperature: float  # °C
+    outdoor_temperature: float  # °C
+    load_ratio: float
+    """The past hour's cooling over the rated capacity. For one stage, it is about the share of run time."""
+    power: float = math.nan
+    """The past hour's mean electric power of the heat pump, in kW, if it has a meter."""
+
+    def discard_invalid_values(self) -> "Readings":
+        """Return these readings with NaN in place of each value outside its physical range."""
+        values, (lows, highs) = np.array(self, np.float64), np.array(_READING_RANGES).T
+        return Readings(*np.where((lows <= values) & (values <= highs), values, np.nan).tolist())
+
+
+def _create_missing_hours() -> FloatArray:
+    return np.full(HOUR_COUNT, np.nan)
+
+
+@dataclass
+class DayRecord:
+    """One day of the log. Arrays have a value per hour, which is NaN until it is known."""
+
+    ordinal: int
+    """The result of `datetime.date.toordinal`."""
+    announcement_hour: int = HOUR_COUNT
+    fault: int | None = None
+    """A `DeviceFault`, once the day has been judged. The measurements of a faulty day are never used."""
+    # The arrays of the latest `DayPlan`.
+    outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
+    irradiance: FloatArray = field(default_factory=_create_missing_hours)
+    prices: FloatArray = field(default_factory=_create_missing_hours)
+    is_event: FloatArray = field(default_factory=_create_missing_hours)
+    is_occupied: FloatArray = field(default_factory=_create_missing_hours)
+    # Known at the start of the hour.
+    start_temperatures: FloatArray = field(default_factory=_create_missing_hours)
+    measured_outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
+    setpoints: FloatArray = field(default_factory=_create_missing_hours)
+    # Known at its end.
+    end_temperatures: FloatArray = field(default_factory=_create_missing_hours)
+    load_ratios: FloatArray = field(default_factory=_create_missing_hours)
+    power: FloatArray = field(default_factory=_create_missing_hours)
+
+    def to_document(self) -> dict[str, Any]:
+        return {item.name: np.asarray(getattr(self, item.name)).tolist() for item in fields(self)}
+
+    @classmethod
+    def from_document(cls, document: dict[str, Any]) -> Self:
+        arrays: dict[str, Any] = {
+            name: np.array(value) for name, value in document.items() if isinstance(value, list)
+        }
+        return cls(**document | arrays)
+
+    def apply_plan(self, plan: DayPlan, hour: int) -> None:
+        """Record what is known at `hour`. An invalid `plan` changes nothing."""
+        arrays = {name: np.array(getattr(plan, name), np.float64) for name in _PLAN_RANGES}
+        for name, (low, high) in _PLAN_RANGES.items():
+            values = arrays[name]
+            if values.shape != (HOUR_COUNT,) or not ((low <= values) & (values <= high)).all():
+                raise InputError(f"{name}={values}; expected {HOUR_COUNT} values from {low:g} to {high:g}")
+        vars(self).update(arrays)
+        if self.is_event.any():
+            self.announcement_hour = min(self.announcement_hour, hour)
+
+    def compute_observations(self, nameplate: Nameplate, hour: int) -> FloatArray:
+        """Return the policy's input at the start of `hour`, with shape (1, observation_size)."""
+        temperatures = _fill_gaps(self.start_temperatures[: hour + 1])[:, None]
+        observer = Observer(nameplate, create_days([self]), temperatures[0])
+        for temperature, load_ratio in zip(temperatures[1:], np.nan_to_num(self.load_ratios), strict=False):
+            observer.record_hour(temperature, load_ratio * nameplate.cooling_capacity)
+        return observer.get_observations(hour)
+
+
+def _fill_gaps(values: FloatArray) -> FloatArray:
+    """Replace each NaN by the last known value, or else by the first one."""
+    is_known = np.isfinite(values)
+    filled: FloatArray = values[
+        np.maximum.accumulate(np.where(is_known, np.arange(len(values)), is_known.argmax()))
+    ]
+    return filled
+
+
+def stack_values(records: Sequence[DayRecord], name: str) -> FloatArray:
+    """Return the field `name` with one column per record."""
+    return np.stack([getattr(record, name) for record in records], axis=-1, dtype=np.float64)
+
+
+def create_days(records: Sequence[DayRecord]) -> Days:
+    """Return one row per record. The forecast stands in for weather that was not measured."""
+    forecast = Weather(stack_values(records, "outdoor_temperatures"), stack_values(records, "irradiance"))
+    measured = stack_values(records, "measured_outdoor_temperatures")
+    return Days(
+        weather=forecast._replace(temperature=np.where(np.isnan(measured), forecast.temperature, measured)),
+        forecast=forecast,
+        prices=stack_values(records, "prices"),
+        events=Events(stack_values(records, "is_event") > 0, stack_values(records, "announcement_hour")),
+        is_occupied=stack_values(records, "is_occupied") > 0,
+    )
+
+
+def create_log(nameplate: Nameplate, records: Sequence[DayRecord]) -> BuildingLog:
+    gaps = np.array([np.nan if record.fault else 0.0 for record in records])
+    return BuildingLog(
+        days=create_days(records),
+        setpoints=np.stack([_fill_gaps(record.setpoints) for record in records], axis=-1),
+        indoor_temperatures=stack_values(records, "end_temperatures") + gaps,
+        cooling=stack_values(records, "load_ratios") * nameplate.cooling_capacity + gaps,
+        power=stack_values(records, "power"),
+    )

@@ -1,0 +1,69 @@
+"""A controller's own task: its fitted model on variations of the days in its log."""
+
+from dataclasses import dataclass, replace
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.envs.buildings import days
+from fleetgrad.envs.buildings.episodes import BuildingEpisodes
+from fleetgrad.envs.buildings.fitting import FittedModels, select_rows
+from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.envs.buildings.problem import ControlProblem
+from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.envs.task import Population
+
+_SYNTHETIC_EVENT_DAY_COUNT = 14
+"""A short log may have no event yet, so synthetic events have the weight of this many logged days."""
+
+
+class Reward(NamedTuple):
+    """The fields and defaults of `config.environment.RewardConfig`."""
+
+    cost_weight: float = 1.0
+    event_charge: float = 0.75
+    discomfort_weight: float = 0.15
+
+
+@dataclass(frozen=True)
+class OwnBuildingTask:
+    has_derivatives: ClassVar[bool] = True
+    horizon: ClassVar[int] = days.HOUR_COUNT
+
+    nameplate: Nameplate
+    models: FittedModels
+    logged_days: days.Days
+    midnight_temperatures: FloatArray
+    """Indoors, at the start of each logged day. NaN if unknown."""
+    reward: Reward
+
+    def create_problem(self, episode_seeds: IntArray) -> ControlProblem:
+        """Draw a logged day per seed. Vary its weather by a forecast error, its events and its start."""
+        keys = derive_member_keys(0, "fleet", episode_seeds)
+        day_count = len(self.midnight_temperatures)
+        day_fractions, event_fractions = (draw_uniform(keys, 2, days.CALENDAR_STREAM) + 1) / 2
+        day_indexes = (day_fractions * day_count).astype(np.int64)
+        logged = select_rows(self.logged_days, day_indexes)
+        weather = days.draw_forecast(logged.weather, derive_keys(keys, episode_seeds))
+        is_logged = event_fractions * (day_count + _SYNTHETIC_EVENT_DAY_COUNT) < day_count
+        synthetic = days.draw_events(weather, keys, diversity=1.0)
+        events = days.Events(
+            np.where(is_logged, logged.events.is_active, synthetic.is_active),
+            np.where(is_logged, logged.events.announcement_hour, synthetic.announcement_hour),
+        )
+        rows = np.zeros_like(day_indexes)
+        buildings = select_rows(self.models, rows).create_parameters(select_rows(self.nameplate, rows))
+        typical_temperature = self.nameplate.preferred_temperature[0] + days.TYPICAL_MIDNIGHT_OFFSET
+        temperatures = np.nan_to_num(self.midnight_temperatures[day_indexes], nan=typical_temperature)
+        return ControlProblem(
+            buildings,
+            replace(logged, weather=weather, forecast=days.draw_forecast(weather, keys), events=events),
+            days.draw_initial_state(temperatures, keys, diversity=1.0),
+            self.reward,
+        )
+
+    def start_episodes(
+        self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
+    ) -> BuildingEpisodes:
+        return BuildingEpisodes(self.create_problem(episode_seeds))

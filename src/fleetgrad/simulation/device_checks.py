@@ -1,0 +1,78 @@
+"""What held-out buildings realize when each controller checks the versions on its own fitted model."""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.buildings.baselines import Schedule, plan_schedule_actions
+from fleetgrad.envs.buildings.problem import ControlProblem
+from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.estimation.version_check import (
+    CHECK_SEEDS,
+    Choice,
+    choose_controller,
+    rate_policy,
+    rate_schedule,
+)
+from fleetgrad.policy.spec import PolicySpec
+
+
+class RatedVersion(NamedTuple):
+    returns: FloatArray
+    """Of every evaluation episode, in the true buildings."""
+    ratings: FloatArray
+    """The result of `DeviceChecks.rate_version`."""
+    follows_rollback: bool
+
+
+class Realization(NamedTuple):
+    mean_return: float
+    latest_version_share: float
+
+
+class DeviceChecks:
+    """Runs the check in as many of the evaluation's buildings as cost one more evaluation."""
+
+    def __init__(self, task: BuildingTask, spec: PolicySpec, schedule: Schedule, episode_count: int) -> None:
+        self._task, self._spec, self._schedule = task, spec, schedule
+        self._indexes = np.arange(episode_count)
+        self._sample_size = -(-episode_count // len(CHECK_SEEDS))
+
+    @cached_property
+    def _problem(self) -> ControlProblem:
+        members = np.arange(self._sample_size).repeat(len(CHECK_SEEDS))
+        problem = self._task.create_problem("evaluation", members, np.tile(CHECK_SEEDS, self._sample_size))
+        return self._task.create_fitted_models("evaluation").replace_buildings(problem, members)
+
+    def rate_version(self, parameters: FloatArray) -> FloatArray:
+        return rate_policy(self._problem, self._spec, parameters)
+
+    def compute_realizations(self, versions: Sequence[RatedVersion]) -> list[Realization]:
+        """Return the outcome at each of the successive `versions`, which are all that the controllers see.
+
+        Each building's return is corrected by the sample's error for the version or schedule that it runs, so
+        the result is exactly that controller's mean return if all buildings choose the same one.
+        """
+        problem = self._task.create_problem("evaluation", self._indexes, self._indexes)
+        schedule_returns = problem.compute_schedule_returns(
+            plan_schedule_actions(self._schedule, problem.days)
+        )
+        schedule_ratings = rate_schedule(self._problem, self._schedule)
+        all_returns = np.array([schedule_returns, *(version.returns for version in versions)])
+        sample = np.arange(self._sample_size)
+        sampling_errors = all_returns[:, sample].mean(axis=1) - all_returns.mean(axis=1)
+        best_ratings, best_rows = np.full(len(sample), -np.inf), np.zeros_like(sample)
+        realizations = []
+        for row, version in enumerate(versions, 1):
+            if version.follows_rollback:
+                best_ratings[:] = -np.inf
+            choices = np.array(list(map(choose_controller, schedule_ratings, best_ratings, version.ratings)))
+            rows, is_latest = np.choose(choices, [0, best_rows, row]), choices == Choice.LATEST_VERSION
+            mean_return = (all_returns[rows, sample] - sampling_errors[rows]).mean()
+            realizations.append(Realization(float(mean_return), float(is_latest.mean())))
+            is_best = is_latest & (version.ratings > best_ratings)
+            best_ratings[is_best], best_rows[is_best] = version.ratings[is_best], row
+        return realizations
