@@ -28,6 +28,8 @@ from fleetgrad.simulation.statistics import FleetStatistics
 
 _BATCH_INTERVAL_SECONDS = 0.1
 _MAX_SLEEP_SECONDS = 0.05
+_MIN_HONEST_JOB_COUNT = 32
+"""Colluders see one round's honest gradients, as in virtual time, but at least this many."""
 _EVENTS_PER_ITERATION = 256
 """Replies are read between these batches."""
 
@@ -51,7 +53,7 @@ class LiveWorker:
             file_name = f"{socket.gethostname()}-{member_indexes.start}-{os.getpid()}.jsonl"
             self._recorder = HistoryRecorder(history_directory / file_name)
         self._shard = Shard(trainer, provisioning, member_indexes, self._transmit, self._recorder)
-        self._honest_jobs: deque[GradientJob] = deque(maxlen=scenario.coordinator.target_round_size)
+        self._honest_jobs: deque[tuple[float, GradientJob]] = deque()
         self._parent_pid = os.getppid()
 
     def run(self, start_time: float) -> FleetStatistics:
@@ -105,7 +107,13 @@ class LiveWorker:
 
     def _compute_jobs(self, pending_jobs: Sequence[PendingJob]) -> list[GradientJob]:
         jobs = self._shard.compute_jobs(pending_jobs)
-        self._honest_jobs.extend(job for job in jobs if not self._trainer.is_adversary(job.member_index))
+        now, recent = self._get_fleet_time(), self._honest_jobs
+        recent.extend((now, job) for job in jobs if not self._trainer.is_adversary(job.member_index))
+        while (
+            len(recent) > _MIN_HONEST_JOB_COUNT
+            and recent[0][0] < now - self._scenario.coordinator.round_seconds
+        ):
+            recent.popleft()
         if adversary_jobs := [job for job in jobs if self._trainer.is_adversary(job.member_index)]:
             self._craft_gradients(adversary_jobs)
         return jobs
@@ -115,7 +123,7 @@ class LiveWorker:
         config, spec = self._scenario.coordinator, self._trainer.basis.spec
         version = max(job.base_version for job in jobs)
         block_index = get_active_block(version, config.rotation_versions, spec.block_count)
-        known = [job for job in self._honest_jobs if block_index in job.gradients]
+        known = [job for _, job in self._honest_jobs if block_index in job.gradients]
         honest = GradientBatch(
             np.array([job.gradients[block_index] for job in known]),
             np.array([min(job.base_version, version) for job in known]),
