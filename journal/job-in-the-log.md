@@ -35,7 +35,8 @@ It detects a change of the discomfort weight by 0.1%, and not one by 0.01%.
 
 Chaotic dynamics amplify rounding: a logistic map turns 1e-15 into more than 0.1 within 200 steps. Comparing only the first steps would miss a
 changed terminal reward. So the first 16 steps use the plain tolerance, and a later error counts only if it is also 100 times the episode's
-largest earlier error. Rounding grows gradually, and changed code jumps. A change that no probed episode reaches is missed.
+largest earlier error. Rounding grows gradually, and changed code jumps. Scaling a mass of Acrobot by 1 + 1e-7 ends in unrelated
+trajectories and passes, as it should, but so does 1.001. A change that no probed episode reaches is missed too.
 
 An environment that ignores its seed would fail on every replica. The probe runs twice at creation, and is left out, with a warning, if the runs differ.
 Edited Gymnasium bounds are no mismatch, because the committed scaling replaces them.

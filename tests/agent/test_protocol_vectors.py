@@ -156,6 +156,15 @@ def test_messages_follow_the_specification():
     assert VECTORS["replies"][2]["plaintext"] == struct.pack("<B8sI", 1, cookie, 2500).hex()
 
 
+def test_status_and_settings_follow_the_specification():
+    request, reply = (bytes.fromhex(VECTORS[name][3]["plaintext"]) for name in ("requests", "replies"))
+    assert struct.unpack("<BB 4sB QQHB", request[25:]) == (1 | 16, 0, bytes(4), 1, 0, 0, 0, 1)
+    assert reply[9] == 1 | 2 | 8 | 32 | 64
+    assert struct.unpack_from("<B4f QQ", reply, 36) == (4, 0.25, 1.0, 1.5, 0.125, 0, 119)
+    assert hash_bytes(reply[36:53])[:4].hex() == VECTORS["replies"][3]["settings_digest"]
+    assert bytes.fromhex(VECTORS["replies"][4]["plaintext"])[9] == 2 | 8 | 16
+
+
 def test_updates_digests_and_parameters_follow_the_specification():
     blocks = {}
     for vector in VECTORS["updates"]:

@@ -22,6 +22,8 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.codec import encode_reply, encode_request, join_datagrams
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import (
+    DeviceFault,
+    DeviceSettings,
     Fetch,
     Outcome,
     OutcomeCode,
@@ -145,9 +147,14 @@ def create_full_size_vectors():
 def create_message_vectors(keys, agent_id, update, encoded_gradient):
     submission = Submission(42, 119, {0: encoded_gradient, 1: encoded_gradient})
     queries = (Query(40, bytes(range(8))), Query(41, bytes(range(8, 16))))
+    settings = DeviceSettings(0.25, (1.0, 1.5, 0.125))
     requests = [
         Request(SPEC.fingerprint, 7, COOKIE, 118, Fetch(0, 0, 0, 8), queries=queries, recovers_sequence=True),
         Request(SPEC.fingerprint, 8, COOKIE, 119, submission=submission, waits_for_outcome=True),
+        Request(SPEC.fingerprint, 9, COOKIE, 119, Fetch(119), settings_digest=settings.digest),
+        Request(
+            SPEC.fingerprint, 10, COOKIE, 119, Fetch(0), settings_digest=bytes(4), fault=DeviceFault.OTHER
+        ),
     ]
     schedule = Schedule(130, 30_000, 12_345, 8, 60, 120, (133, 137, 151))
     outcomes = (Outcome(40, OutcomeCode.APPLIED, 112), Outcome(41, OutcomeCode.PENDING, 133))
@@ -156,6 +163,8 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         Reply(COOKIE, schedule, True, 41, outcomes, part),
         Reply(COOKIE, schedule, False, outcomes=(Outcome(42, OutcomeCode.STALE),), is_rolled_back=True),
         Refusal(RefusalReason.NO_QUORUM, COOKIE, 2500),
+        Reply(COOKIE, schedule, part=part, accepts_status=True, settings=settings, may_act=False),
+        Reply(COOKIE, schedule, accepts_status=True, needs_settings=True),
     ]
     request_vectors, reply_vectors = [], []
     for index, request in enumerate(requests):
@@ -172,6 +181,7 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         reply_vectors.append(
             {"fields": asdict(reply), **nonces, "plaintext": plaintext, "datagram": datagram}
         )
+    reply_vectors[3]["settings_digest"] = settings.digest
     return {
         "requests": request_vectors,
         "replies": reply_vectors,

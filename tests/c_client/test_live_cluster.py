@@ -29,6 +29,8 @@ from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.network import select_actions
 from fleetgrad.policy.weights import convert_to_tensors
 from fleetgrad.server.cluster.local import LocalCluster
+from tests.coordinator.job_harness import write_scenario
+from tests.server.harness import run_command
 
 pytestmark = pytest.mark.cluster
 
@@ -362,3 +364,25 @@ def test_discrete_policy_with_imported_weights_matches_python(sanitized_director
     np.testing.assert_array_equal(policy.parameters, vectors["initial"])
     assert policy.action == select_actions(spec, vectors["initial"], vectors["observation"][None]).tolist()
     assert "does not match initial_weights_digest" in result.error
+
+
+@pytest.mark.fault
+def test_program_learns_its_arm_and_new_settings_and_then_trains(sanitized_directory, tmp_path):
+    job = structs.replace(JOB, policy=structs.replace(JOB.policy, initial_schedule="none"))
+    directory = tmp_path / "cluster"
+    with LocalCluster(directory, job):
+        fleet = SmallFleet(directory, tmp_path)
+        device = Device(sanitized_directory / "fleetgrad-client", tmp_path, fleet.enrol_identity("a", None))
+        # The first fetch needs the settings at once, and the second replaces saved ones.
+        for fraction, action_std in ((0, 0.25), (1, 0.5)):
+            overrides = [
+                "--set",
+                f"policy.action_std={action_std}",
+                "--set",
+                "environment.reward.cost_weight=2",
+            ]
+            run_command(directory, "training", "update", write_scenario(tmp_path / "a.toml", job), *overrides)
+            fleet.client.set_rollout(fraction)
+            policy = device.fetch_policy("--fault", "2")
+            assert (policy.may_act, policy.action_std, policy.reward_weights[0]) == (fraction, action_std, 2)
+            assert device.submit_new_gradient().outcome == "APPLIED"

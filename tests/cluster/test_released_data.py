@@ -102,6 +102,7 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         shutil.rmtree(tmp_path / "inputs", ignore_errors=True)
         version = admin.resume_training().version
         device = WireDevice(admin, "device-0", bytes([1]) * 32)
+        assert device.wait_for_reply(admin.replicas[0]).may_act
         assert device.wait_for_outcome(device.create_submission(version)).code == OutcomeCode.CONFLICT
         *_, submission = (device.create_submission(version) for _ in expected["outcomes"])
         outcome = device.wait_for_outcome(submission)

@@ -115,6 +115,12 @@ static void check_request(const char *vector) {
                           .waits_for_outcome = *get_member(fields, "waits_for_outcome") == 't',
                           .recovers_sequence = *get_member(fields, "recovers_sequence") == 't'};
     memcpy(request.cookie, get_bytes(fields, "cookie").data, FG_COOKIE_SIZE);
+    fg_settings settings;
+    if (*get_member(fields, "settings_digest") == '"') {
+        memcpy(settings.digest, get_bytes(fields, "settings_digest").data, FG_SETTINGS_DIGEST_SIZE);
+        request.settings = &settings;
+        request.fault = (uint8_t)get_unsigned(fields, "fault");
+    }
     FOR_EACH(query, get_member(fields, "queries")) {
         CHECK(++request.query_count <= FG_MAX_QUERY_COUNT);
         request.queries[index].sequence = (uint32_t)get_unsigned(query, "sequence");
@@ -158,6 +164,22 @@ static void check_schedule(const char *fields, const fg_schedule *schedule) {
     check_floats(fields, "slot_rounds", slot_rounds, schedule->slot_count, 0);
 }
 
+static void check_settings(const char *vector, const fg_reply *reply) {
+    const char *fields = get_member(vector, "fields"), *expected = get_member(fields, "settings");
+    const fg_settings *settings = &reply->settings;
+    CHECK(reply->accepts_status == (*get_member(fields, "accepts_status") == 't'));
+    CHECK(reply->needs_settings == (*get_member(fields, "needs_settings") == 't'));
+    CHECK(reply->may_act == (*get_member(fields, "may_act") == 't'));
+    CHECK(reply->has_settings == (*expected == '{'));
+    if (!reply->has_settings)
+        return;
+    check_bytes(vector, "settings_digest", settings->digest, FG_SETTINGS_DIGEST_SIZE);
+    check_floats(expected, "reward_weights", settings->reward_weights, settings->reward_weight_count, 0);
+    fg_model model = device.model;
+    fg_apply_settings(&model, settings);
+    check_floats(expected, "action_std", &(float){(float)model.spec.action_std}, 1, 0);
+}
+
 static void check_reply(const char *vector) {
     const char *fields = get_member(vector, "fields"), *outcome;
     byte_string datagram = get_bytes(vector, "datagram");
@@ -175,6 +197,7 @@ static void check_reply(const char *vector) {
         return;
     }
     check_schedule(get_member(fields, "schedule"), &reply.schedule);
+    check_settings(vector, &reply);
     CHECK(reply.is_address_validated == (*get_member(fields, "is_address_validated") == 't'));
     CHECK(reply.is_rolled_back == (*get_member(fields, "is_rolled_back") == 't'));
     CHECK(reply.highest_sequence == get_unsigned(fields, "highest_sequence"));

@@ -109,6 +109,8 @@ static void send_request(udp_connection *connection, fg_request *request) {
         exit_with_error("counter=%" PRIu32 " cannot increase", session->last_counter);
     request->counter = ++session->last_counter;
     request->highest_version_seen = session->highest_version_seen;
+    request->settings = connection->store->job->accepts_status ? &connection->store->job->settings : NULL;
+    request->fault = connection->fault;
     memcpy(request->cookie, session->cookie, FG_COOKIE_SIZE);
     /* The counter and the submission are durable before the request is sent. */
     save_session(connection->store);

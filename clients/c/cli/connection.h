@@ -19,6 +19,7 @@ typedef struct {
 typedef struct {
     const provisioning *device;
     state_store *store;
+    uint8_t fault;
     uint32_t timeout_seconds;
     int64_t deadline, round_trip_milliseconds;
     struct pollfd sockets[2]; /* IPv4 and IPv6. */

@@ -6,11 +6,24 @@
 #include <string.h>
 
 typedef struct {
+    state_store *store;
     session_record *session;
     fg_download download;
     uint64_t highest_version_seen;
-    bool is_rolled_back;
+    bool is_rolled_back, may_act;
 } fetch_context;
+
+/* The settings are saved before the version that they belong to. */
+static void record_settings(state_store *store, const fg_reply *reply) {
+    job_record *job = store->job;
+    bool is_new = reply->has_settings &&
+                  memcmp(reply->settings.digest, job->settings.digest, FG_SETTINGS_DIGEST_SIZE) != 0;
+    if (!is_new && reply->accepts_status == job->accepts_status)
+        return;
+    job->accepts_status = reply->accepts_status;
+    job->settings = reply->settings;
+    save_job(store);
+}
 
 /* Ends the exchange when the download is complete or restarted, or no more replies are expected. */
 static bool handle_part(void *argument, const fg_reply *reply, fg_request *request) {
@@ -20,6 +33,10 @@ static bool handle_part(void *argument, const fg_reply *reply, fg_request *reque
     const fg_update_header *header = &reply->part.header;
     if (header->target_version < context->highest_version_seen)
         return false;
+    record_settings(context->store, reply);
+    if (reply->needs_settings)
+        return !request->settings; /* Fetch again, unless the latest request has a status section. */
+    context->may_act = reply->may_act;
     fg_status status = fg_add_part(&context->download, &reply->part);
     if (status == FG_TOO_LARGE)
         exit_with_error("part_count=%" PRIu16 " exceeds max_part_count=%zu", header->part_count,
@@ -53,7 +70,7 @@ static void download_update(udp_connection *connection, fetch_context *context) 
 fetch_result fetch_policy(udp_connection *connection) {
     const fg_model *model = &connection->device->model;
     policy_record *policy = connection->store->policy;
-    fetch_context context = {.session = connection->store->session};
+    fetch_context context = {.store = connection->store, .session = connection->store->session};
     const fg_update_header *header = &context.download.header;
     size_t max_part_count = fg_get_max_part_count(model);
     uint8_t *data = allocate_zeroed(max_part_count, FG_PART_SIZE);
@@ -81,5 +98,5 @@ fetch_result fetch_policy(udp_connection *connection) {
         save_policy(connection->store);
     free(data);
     free(is_part_received);
-    return (fetch_result){header->part_count, context.is_rolled_back};
+    return (fetch_result){header->part_count, context.is_rolled_back, context.may_act};
 }

@@ -19,7 +19,7 @@ enum {
 
 static const char USAGE[] =
     "usage: fleetgrad-client fetch PROVISIONING_FILE STATE_DIRECTORY [--parameters OUTPUT_FILE]\n"
-    "           [--observation FILE] [--initial-parameters FILE] [--timeout-seconds N]\n"
+    "           [--observation FILE] [--initial-parameters FILE] [--fault N] [--timeout-seconds N]\n"
     "       fleetgrad-client submit PROVISIONING_FILE STATE_DIRECTORY --gradient FILE --base-version N\n"
     "           [--timeout-seconds N]\n"
     "Each FILE is a flat vector of little-endian f32.";
@@ -27,7 +27,7 @@ static const char USAGE[] =
 typedef struct {
     bool is_fetch;
     const char *parameters_path, *observation_path, *initial_parameters_path, *gradient_path;
-    const char *base_version, *timeout_seconds;
+    const char *base_version, *fault, *timeout_seconds;
 } command_options;
 
 static command_options parse_options(int argument_count, char **arguments) {
@@ -41,6 +41,7 @@ static command_options parse_options(int argument_count, char **arguments) {
         {"--parameters", &options.parameters_path, options.is_fetch},
         {"--observation", &options.observation_path, options.is_fetch},
         {"--initial-parameters", &options.initial_parameters_path, options.is_fetch},
+        {"--fault", &options.fault, options.is_fetch},
         {"--gradient", &options.gradient_path, !options.is_fetch},
         {"--base-version", &options.base_version, !options.is_fetch},
         {"--timeout-seconds", &options.timeout_seconds, true},
@@ -92,14 +93,26 @@ static float *compute_action(const fg_model *model, const float *parameters, con
     return action;
 }
 
-static void print_policy(const fg_model *model, const policy_record *policy, fetch_result result,
+static void print_settings(const fg_settings *settings) {
+    if (sodium_is_zero(settings->digest, sizeof settings->digest))
+        return;
+    printf(", \"action_std\": %.9g, \"reward_weights\": [", settings->action_std);
+    for (size_t index = 0; index < settings->reward_weight_count; index++)
+        printf("%s%.9g", index ? ", " : "", settings->reward_weights[index]);
+    putchar(']');
+}
+
+static void print_policy(const fg_model *model, const state_store *store, fetch_result result,
                          const float *action) {
+    const policy_record *policy = store->policy;
     uint8_t digest[FG_HASH_SIZE];
     char hexadecimal[2 * FG_HASH_SIZE + 1];
     fg_compute_policy_digest(model, policy->coefficients, digest);
     printf("{\"version\": %" PRIu64 ", \"policy_digest\": \"%s\", \"part_count\": %zu", policy->version,
            sodium_bin2hex(hexadecimal, sizeof hexadecimal, digest, sizeof digest), result.part_count);
     printf(", \"is_rolled_back\": %s", result.is_rolled_back ? "true" : "false");
+    printf(", \"may_act\": %s", result.may_act ? "true" : "false");
+    print_settings(&store->job->settings);
     size_t value_count = !action ? 0 : model->spec.is_discrete ? 1 : model->spec.action_size;
     for (size_t index = 0; index < value_count; index++)
         printf("%s%.9g", index ? ", " : ", \"action\": [", action[index]);
@@ -124,7 +137,7 @@ static int run_fetch(udp_connection *connection, const command_options *options)
     float *action = observation ? compute_action(model, parameters, observation) : NULL;
     if (options->parameters_path)
         replace_file(options->parameters_path, parameters, model->parameter_count * sizeof(float));
-    print_policy(model, policy, result, action);
+    print_policy(model, connection->store, result, action);
 
     free(action);
     free(workspace);
@@ -159,5 +172,7 @@ int main(int argument_count, char **arguments) {
     read_provisioning(arguments[2], &device);
     open_store(&store, arguments[3], &device);
     init_connection(&connection, &device, &store, timeout_seconds);
+    if (options.fault)
+        connection.fault = (uint8_t)parse_unsigned("fault", options.fault, UINT8_MAX);
     return options.is_fetch ? run_fetch(&connection, &options) : run_submit(&connection, &options);
 }

@@ -78,8 +78,10 @@ static void discard_cluster_state(state_store *store) {
                                 .last_sequence = session->last_sequence};
     memset(store->policy, 0, store->policy_size);
     store->policy->header = session->header;
+    *store->job = (job_record){.header = session->header};
     save_session(store);
     save_policy(store);
+    save_job(store);
 }
 
 /* Releases up to 0.3.0 saved no server_record, so their state is assigned to the current key. */
@@ -108,6 +110,8 @@ void open_store(state_store *store, const char *directory, const provisioning *d
     store->policy_size = sizeof *store->policy + device->model.coefficient_count * sizeof(int32_t);
     store->session = load_record(store->session_path, sizeof *store->session, &owner);
     store->policy = load_record(store->policy_path, store->policy_size, &owner);
+    store->job_path = join_strings(directory, "/job");
+    store->job = load_record(store->job_path, sizeof *store->job, &owner);
     /* Only a misused key takes the counter this far. With a new key it must start again. */
     if (store->session->last_counter > UINT32_MAX / 2)
         store->session->last_counter = 0;
@@ -116,6 +120,10 @@ void open_store(state_store *store, const char *directory, const provisioning *d
 
 void save_session(state_store *store) {
     save_record(store->session_path, store->session, sizeof *store->session);
+}
+
+void save_job(state_store *store) {
+    save_record(store->job_path, store->job, sizeof *store->job);
 }
 
 void save_policy(state_store *store) {

@@ -34,7 +34,14 @@ typedef struct {
 } policy_record;
 
 typedef struct {
-    char *session_path, *policy_path;
+    record_header header;
+    bool accepts_status;
+    fg_settings settings;
+} job_record;
+
+typedef struct {
+    char *session_path, *policy_path, *job_path;
+    job_record *job;
     session_record *session;
     policy_record *policy;
     size_t policy_size;
@@ -45,5 +52,6 @@ typedef struct {
 void open_store(state_store *store, const char *directory, const provisioning *device);
 void save_session(state_store *store);
 void save_policy(state_store *store);
+void save_job(state_store *store);
 
 #endif

@@ -16,6 +16,8 @@ enum {
     FG_COOKIE_SIZE = 8,
     FG_FINGERPRINT_SIZE = 4,
     FG_SUBMISSION_DIGEST_SIZE = 8,
+    FG_SETTINGS_DIGEST_SIZE = 4,
+    FG_MAX_REWARD_WEIGHT_COUNT = 5,
     FG_MAX_DATAGRAM_SIZE = 1232,
     FG_MAX_REQUEST_SIZE = FG_MAX_DATAGRAM_SIZE - 37,
     FG_MAX_REPLY_SIZE = FG_MAX_DATAGRAM_SIZE - 41,
@@ -119,6 +121,14 @@ typedef enum {
     FG_REFUSAL_REVOKED,
 } fg_refusal_reason;
 
+/* The job's exploration and reward. All zero until a reply has brought them. */
+typedef struct {
+    uint8_t digest[FG_SETTINGS_DIGEST_SIZE];
+    float action_std;
+    uint8_t reward_weight_count;
+    float reward_weights[FG_MAX_REWARD_WEIGHT_COUNT];
+} fg_settings;
+
 typedef struct {
     uint16_t block_index;
     const uint8_t *encoded; /* [encoded_gradient_size] */
@@ -151,6 +161,8 @@ typedef struct {
     fg_query queries[FG_MAX_QUERY_COUNT];
     fg_fetch fetch;
     const fg_submission *submission; /* NULL if there is none. */
+    const fg_settings *settings; /* NULL omits the status section, as required until accepts_status. */
+    uint8_t fault;               /* In the status section: why gradients are withheld, or 0. */
 } fg_request;
 
 typedef struct {
@@ -192,6 +204,10 @@ typedef struct {
     uint8_t outcome_count;
     fg_outcome outcomes[FG_MAX_QUERY_COUNT + 1];
     fg_part part;
+    bool accepts_status, has_settings;
+    bool needs_settings; /* Fetch with a status section before you compute a gradient. */
+    fg_settings settings;
+    bool may_act; /* If false, keep the building's own schedule. */
 } fg_reply;
 
 /* `gradients` has one or two elements, by ascending block_index. */
@@ -206,6 +222,9 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
 
 /* `reply` points into `plaintext`. An unknown reason or outcome code is FG_MALFORMED: ignore that reply. */
 fg_status fg_decode_reply(const uint8_t *plaintext, size_t plaintext_size, fg_reply *reply);
+
+/* Makes fg_compute_score use the exploration of a reply's `settings`. The fingerprint stays. */
+void fg_apply_settings(fg_model *model, const fg_settings *settings);
 
 /* Returns the round of a slot. Requires slot_index < slot_count. */
 uint64_t fg_get_slot_round(const fg_schedule *schedule, size_t slot_index);

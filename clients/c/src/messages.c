@@ -8,12 +8,17 @@ enum {
     HAS_FETCH = 1,
     HAS_SUBMISSION = 2,
     WAITS_FOR_OUTCOME = 4,
-    RECOVERS_SEQUENCE = 8
+    RECOVERS_SEQUENCE = 8,
+    HAS_STATUS = 16
 };
 enum {
     HAS_PART = 1,
     ADDRESS_VALIDATED = 2,
-    ROLLED_BACK = 4
+    ROLLED_BACK = 4,
+    ACCEPTS_STATUS = 8,
+    NEEDS_SETTINGS = 16,
+    HAS_SETTINGS = 32,
+    CONTROL_GROUP = 64
 };
 
 fg_status fg_create_submission(const fg_model *model, uint32_t sequence, uint64_t base_version,
@@ -54,7 +59,7 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
         return FG_INVALID_ARGUMENT;
     int flags = (fetch->part_count ? HAS_FETCH : 0) | (submission ? HAS_SUBMISSION : 0) |
                 (request->waits_for_outcome ? WAITS_FOR_OUTCOME : 0) |
-                (request->recovers_sequence ? RECOVERS_SEQUENCE : 0);
+                (request->recovers_sequence ? RECOVERS_SEQUENCE : 0) | (request->settings ? HAS_STATUS : 0);
     memset(plaintext, 0, FG_MAX_REQUEST_SIZE);
     fg_writer writer = {.data = plaintext, .capacity = FG_MAX_REQUEST_SIZE};
     fg_write_integer(&writer, MESSAGE_VERSION, 1);
@@ -64,6 +69,10 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
     fg_write_integer(&writer, request->highest_version_seen, 8);
     fg_write_integer(&writer, (uint64_t)flags, 1);
     fg_write_integer(&writer, request->query_count, 1);
+    if (request->settings) {
+        fg_write_bytes(&writer, request->settings->digest, FG_SETTINGS_DIGEST_SIZE);
+        fg_write_integer(&writer, request->fault, 1);
+    }
     for (size_t index = 0; index < request->query_count; index++) {
         fg_write_integer(&writer, request->queries[index].sequence, 4);
         fg_write_bytes(&writer, request->queries[index].digest, FG_SUBMISSION_DIGEST_SIZE);
@@ -102,6 +111,29 @@ static bool read_outcome(fg_reader *reader, fg_outcome *outcome) {
            (outcome->code >= FG_OUTCOME_PENDING && outcome->code <= FG_OUTCOME_UNKNOWN);
 }
 
+static float read_float(fg_reader *reader) {
+    uint32_t bits = (uint32_t)fg_read_integer(reader, 4);
+    float value;
+    memcpy(&value, &bits, sizeof value);
+    return value;
+}
+
+static bool read_settings(fg_reader *reader, fg_settings *settings) {
+    const uint8_t *section = reader->data;
+    size_t value_count = (size_t)fg_read_integer(reader, 1);
+    if (value_count < 1 || value_count > FG_MAX_REWARD_WEIGHT_COUNT + 1 ||
+        reader->remaining_size < 4 * value_count)
+        return false;
+    settings->action_std = read_float(reader);
+    settings->reward_weight_count = (uint8_t)(value_count - 1);
+    for (size_t index = 0; index < settings->reward_weight_count; index++)
+        settings->reward_weights[index] = read_float(reader);
+    uint8_t hash[FG_HASH_SIZE];
+    fg_compute_hash(hash, section, 1 + 4 * value_count);
+    memcpy(settings->digest, hash, sizeof settings->digest);
+    return true;
+}
+
 static bool read_part(fg_reader *reader, fg_part *part) {
     part->header.base_version = fg_read_integer(reader, 8);
     part->header.target_version = fg_read_integer(reader, 8);
@@ -118,6 +150,10 @@ static bool read_served_reply(fg_reader *reader, fg_reply *reply) {
     reply->has_part = flags & HAS_PART;
     reply->is_address_validated = flags & ADDRESS_VALIDATED;
     reply->is_rolled_back = flags & ROLLED_BACK;
+    reply->accepts_status = flags & ACCEPTS_STATUS;
+    reply->needs_settings = flags & NEEDS_SETTINGS;
+    reply->has_settings = flags & HAS_SETTINGS;
+    reply->may_act = !(flags & CONTROL_GROUP);
     reply->highest_sequence = (uint32_t)fg_read_integer(reader, 4);
     if (!read_schedule(reader, &reply->schedule))
         return false;
@@ -128,6 +164,8 @@ static bool read_served_reply(fg_reader *reader, fg_reply *reply) {
     for (size_t index = 0; index < reply->outcome_count; index++)
         if (!read_outcome(reader, &reply->outcomes[index]))
             return false;
+    if (reply->has_settings && !read_settings(reader, &reply->settings))
+        return false;
     return !reply->has_part || read_part(reader, &reply->part);
 }
 
@@ -142,6 +180,10 @@ fg_status fg_decode_reply(const uint8_t *plaintext, size_t plaintext_size, fg_re
     else if (!read_served_reply(&reader, reply))
         return FG_MALFORMED;
     return reader.has_overrun || reader.remaining_size ? FG_MALFORMED : FG_OK;
+}
+
+void fg_apply_settings(fg_model *model, const fg_settings *settings) {
+    model->spec.action_std = settings->action_std;
 }
 
 uint64_t fg_get_slot_round(const fg_schedule *schedule, size_t slot_index) {

@@ -22,7 +22,7 @@ from fleetgrad.agent.sender import Sender
 from fleetgrad.agent.store import StateStore
 from fleetgrad.agent.submitter import GradientRequest, Submitter
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import OutcomeCode, Refusal, RefusalReason, Reply, Submission
+from fleetgrad.protocol.messages import DeviceFault, OutcomeCode, Refusal, RefusalReason, Reply, Submission
 
 __all__ = ["DEFAULT_BYTE_BUDGET", "Agent", "GradientRequest"]
 
@@ -89,6 +89,10 @@ class Agent:
         """Charge the budget with traffic that the agent cannot see, such as TCP's retransmissions."""
         self._channel.meter.record_bytes(byte_count, now)
 
+    def report_fault(self, fault: DeviceFault) -> None:
+        """Tell the cluster, with every later request, why this device withholds its gradients."""
+        self._sender.fault = fault
+
     def poll(self, now: float) -> list[Transmission]:
         """Do what is due. The state is saved before the transmissions are returned."""
         self._channel.expire_requests(now)
@@ -133,8 +137,7 @@ class Agent:
         self._submitter.resume_deferred_slot()
         if sent.request.recovers_sequence:
             self._outbox.recover_sequence(reply.highest_sequence)
-        if sent.request.fetch is not None or reply.is_rolled_back:
-            self._update_policy(sent, reply, now)
+        self._update_policy(sent, reply, now)
         self._handle_outcomes(sent, reply, now)
         if sent.request.fetch is not None and reply.part is None and not reply.outcomes:
             # Only a revoked device gets this reply, which it gets instead of a refusal after a rollback.
@@ -173,10 +176,13 @@ class Agent:
 
     def _update_policy(self, sent: SentRequest, reply: Reply, now: float) -> None:
         previous_version = self.policy.version if self.policy else -1
+        self._sync.record_settings(reply, sent.sent_time)
         is_new_rollback = reply.is_rolled_back and self._sync.record_rollback(sent.request, reply.part)
         if sent.request.fetch is not None:
             self._fetcher.handle_reply(sent, reply, now)
         elif is_new_rollback:
+            self._fetcher.schedule_refetch(now)
+        if reply.part is not None and self._sync.needs_settings:
             self._fetcher.schedule_refetch(now)
         self._sync.uninstall_invalid_policy()  # only now, so that a rollback of one part needs no fallback
         if self._persistence is not None:

@@ -6,7 +6,7 @@ checkpoint-0, -1   a whole policy: when those differences have grown, alternatel
 """
 
 from base64 import b64decode, b64encode
-from dataclasses import replace
+from dataclasses import astuple, replace
 
 from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
@@ -14,7 +14,7 @@ from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.store import Document, StateStore
 from fleetgrad.policy.update_codec import decode_update, encode_update
-from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST
+from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
 
@@ -30,7 +30,7 @@ class Persistence:
         self._owner = [identity.name, identity.server_public_key.hex(), identity.spec.fingerprint.hex()]
         """Submissions and versions mean nothing after provisioning for another name, cluster or policy."""
         self._checkpoint, self._checkpoint_index = sync.initial, 0
-        self._saved_progress: tuple[int, ...] = ()
+        self._saved_progress: tuple[object, ...] = ()
 
     def restore_state(self, now: float) -> None:
         if session := self._store.read("session"):
@@ -51,6 +51,9 @@ class Persistence:
         progress = (
             sync.highest_version_seen,
             sync.min_valid_version,
+            sync.may_act,
+            sync.settings,
+            sync.installed and sync.installed.settings,
             sync.verified.version,
             sync.installed.version if sync.installed else -1,
             download.parts.count(None) // MAX_PARTS_PER_REQUEST if download else -1,
@@ -66,6 +69,8 @@ class Persistence:
             "owner": self._owner,
             "highest_version_seen": sync.highest_version_seen,
             "min_valid_version": sync.min_valid_version,
+            "may_act": sync.may_act,
+            "settings": sync.settings and astuple(sync.settings),
             "checkpoint_index": index,
             "checkpoint_digest": checkpoint.coefficients.digest.hex(),
             "verified": _encode_policy(sync.verified, checkpoint),
@@ -79,6 +84,7 @@ class Persistence:
         sync, index = self._sync, document["checkpoint_index"]
         sync.highest_version_seen = document["highest_version_seen"]
         sync.min_valid_version = document.get("min_valid_version", 0)  # release 0.1.0 did not write it
+        sync.may_act, sync.settings = document.get("may_act", True), _decode_settings(document)
         checkpoint = sync.initial
         if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
             if stored := self._store.read(f"checkpoint-{index}"):
@@ -89,7 +95,9 @@ class Persistence:
         sync.verified = self._decode_policy(document["verified"], checkpoint)
         if document["installed"]:
             installed = self._decode_policy(document["installed"], sync.verified)
-            sync.installed = replace(installed, min_valid_version=sync.min_valid_version)
+            sync.installed = replace(
+                installed, min_valid_version=sync.min_valid_version, may_act=sync.may_act
+            )
         if download := document["download"]:
             sync.download = Download(
                 self._decode_policy(download["base"], sync.verified),
@@ -102,12 +110,25 @@ class Persistence:
     def _decode_policy(self, document: Document, reference: Policy) -> Policy:
         spec = self._sync.spec
         deltas = decode_update(b64decode(document["update"]), spec.block_size, spec.block_count)
-        return Policy(document["version"], reference.coefficients.add_deltas(deltas))
+        return Policy(
+            document["version"],
+            reference.coefficients.add_deltas(deltas),
+            settings=_decode_settings(document),
+        )
+
+
+def _decode_settings(document: Document) -> DeviceSettings | None:
+    values = document.get("settings")  # releases before 0.5.0 did not write them
+    return DeviceSettings(values[0], tuple(values[1])) if values else None
 
 
 def _encode_policy(policy: Policy, reference: Policy) -> Document:
     update = encode_update(policy.coefficients.compute_deltas_from(reference.coefficients))
-    return {"version": policy.version, "update": b64encode(update).decode()}
+    return {
+        "version": policy.version,
+        "update": b64encode(update).decode(),
+        "settings": policy.settings and astuple(policy.settings),
+    }
 
 
 def _encode_download(download: Download, reference: Policy) -> Document:

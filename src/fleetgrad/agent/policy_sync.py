@@ -1,7 +1,7 @@
 """Following the committed policy: verified, resumable downloads that never go back in version."""
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
@@ -9,8 +9,10 @@ from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update
 from fleetgrad.protocol.messages import (
     LATEST_VERSION,
     MAX_PARTS_PER_REQUEST,
+    NO_SETTINGS_DIGEST,
     DeviceSettings,
     Fetch,
+    Reply,
     Request,
     UpdatePart,
 )
@@ -79,6 +81,29 @@ class PolicySync:
         self.highest_version_seen = 0
         self.min_valid_version = 0
         self.download: Download | None = None
+        self.accepts_status = False
+        self.settings: DeviceSettings | None = None
+        self.needs_settings = False
+        """True if the newest version has other settings than `settings`. It is not installed without them."""
+        self.may_act = True
+        self._may_act_sent_time = -math.inf
+
+    @property
+    def settings_digest(self) -> bytes | None:
+        """The value of `Request.settings_digest`."""
+        if self.settings is not None:
+            return self.settings.digest
+        return NO_SETTINGS_DIGEST if self.accepts_status else None
+
+    def record_settings(self, reply: Reply, sent_time: float) -> None:
+        """Take the job's settings and the rollout's arm from `reply`, unless a newer reply has passed it."""
+        if reply.part is not None and reply.part.target_version >= self.highest_version_seen:
+            self.accepts_status, self.needs_settings = reply.accepts_status, reply.needs_settings
+            self.settings = (reply.settings or self.settings) if reply.accepts_status else None
+        if sent_time >= self._may_act_sent_time:
+            self._may_act_sent_time, self.may_act = sent_time, reply.may_act
+            if self.installed is not None and self.installed.may_act != reply.may_act:
+                self.installed = replace(self.installed, may_act=reply.may_act)
 
     def record_rollback(self, request: Request, part: UpdatePart | None) -> bool:
         """Take a reply that reports a rollback. Return True if it invalidates a further version."""
@@ -130,13 +155,17 @@ class PolicySync:
             self.verified = self.initial  # the local base is wrong: start again from version 0
             return
         self.verified = download.result = Policy(download.target_version, coefficients)
-        if download.target_version < max(self.highest_version_seen, self.min_valid_version):
+        if self.needs_settings or download.target_version < max(
+            self.highest_version_seen, self.min_valid_version
+        ):
             return
         if self.installed is None or self.installed.version < download.target_version:
             self.head_round = download.head_round
         elif download.head_round is not None:
             self.head_round = max(download.head_round, self.head_round or 0)
-        self.installed = Policy(download.target_version, coefficients, self.min_valid_version)
+        self.installed = Policy(
+            download.target_version, coefficients, self.min_valid_version, self.settings, self.may_act
+        )
 
     def _apply_update(self, base: Coefficients, data: bytes) -> Coefficients | None:
         try:

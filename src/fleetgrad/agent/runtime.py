@@ -23,7 +23,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import encode_gradient
-from fleetgrad.protocol.messages import RefusalReason
+from fleetgrad.protocol.messages import DeviceFault, RefusalReason
 
 TransportName = Literal["udp", "http"]
 
@@ -44,7 +44,7 @@ class AgentRuntime:
 
     Args:
         basis: `BlockBasis(identity.spec)`, with the initial parameters if the cluster imported its own.
-        source: Without one, the controller only follows the policy.
+        source: Without one, the controller only follows the policy. Its `fault`, if any, is reported.
         compute_seconds: How long `source` takes. A gradient is requested this much earlier.
         listener: Its methods are called in the agent's thread.
     """
@@ -134,6 +134,7 @@ class AgentRuntime:
         if byte_count := self._transport.take_retransmitted_bytes():
             agent.record_extra_bytes(byte_count, time.monotonic())
         if agent.next_poll_time <= time.monotonic():
+            agent.report_fault(getattr(self._source, "fault", DeviceFault.NONE))
             for transmission in agent.poll(time.monotonic()):
                 self._transport.send_request(transmission)
             if request := agent.take_gradient_request():

@@ -6,7 +6,7 @@ from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
-from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, Fetch, Request, Submission
+from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceFault, Fetch, Request, Submission
 
 BUDGET_RETRY_SECONDS = 60.0
 
@@ -37,6 +37,7 @@ class Sender:
         self.transmissions: list[Transmission] = []
         self.is_over_budget = False
         """Whether the last request, other than a hedge, was held back."""
+        self.fault = DeviceFault.NONE
         self._identity = identity
         self._channel = channel
         self._sync = sync
@@ -96,6 +97,7 @@ class Sender:
         is_hedge: bool = False,
     ) -> bool:
         request.highest_version_seen = self._sync.highest_version_seen
+        request.settings_digest, request.fault = self._sync.settings_digest, self.fault
         request.recovers_sequence = self._outbox.needs_recovery
         byte_limit = budget_share * self._byte_budget
         transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)

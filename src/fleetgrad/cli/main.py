@@ -21,6 +21,7 @@ COMMAND_SUMMARIES = {
     "versions": "List, inspect and verify committed versions.",
     "policy": "Evaluate and export a policy.",
     "training": "Pause, resume, roll back and update training.",
+    "rollout": "Choose which devices act on the policy, and measure the savings.",
     "dashboard": "Serve the monitoring dashboard to a local browser.",
     "backup": "Create and restore backups.",
     "bench": "Run a benchmark.",

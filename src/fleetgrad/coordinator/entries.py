@@ -25,6 +25,21 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
     """Fields are positional. Add new ones at the end, with a default."""
 
 
+class LabelShare(_Record, frozen=True):
+    labels: dict[str, str]
+    fraction: float
+
+
+class Rollout(_Record, frozen=True, tag="rollout"):
+    """Sets which devices act on the policy. In a log without one, all do."""
+
+    key: bytes
+    fraction: float
+    label_shares: tuple[LabelShare, ...] = ()
+    """The first one whose labels a device has replaces `fraction` for that device."""
+    reason: str = ""
+
+
 class Genesis(_Record, frozen=True, tag="genesis"):
     """Creates version 0."""
 
@@ -42,6 +57,8 @@ class Genesis(_Record, frozen=True, tag="genesis"):
     def decode_coefficients(self) -> Coefficients:
         blocks = decode_update(self.initial_update, self.spec.block_size, self.spec.block_count)
         return Coefficients(self.spec.block_size).add_deltas(blocks)
+
+    rollout: Rollout | None = None
 
 
 class Step(_Record, frozen=True):
@@ -176,6 +193,7 @@ EntryBody = (
     | Reconfiguration
     | JobPart
     | JobUpdate
+    | Rollout
 )
 
 

@@ -18,12 +18,15 @@ from collections.abc import Iterable
 from contextlib import closing
 from functools import lru_cache
 
+import msgspec
+
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Enrolment, Revocation, Rollback, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate, PendingSubmissions
 from fleetgrad.coordinator.population import read_forecast
 from fleetgrad.coordinator.responder import Exchange, Responder, Send, may_send
+from fleetgrad.coordinator.rollout import may_device_act
 from fleetgrad.coordinator.sequences import find_recovery_sequence
 from fleetgrad.coordinator.sessions import Session, SessionCache
 from fleetgrad.coordinator.slots import MAX_OVERDUE_ROUNDS, SlotAssigner, SlotSpan, Window, list_windows
@@ -44,6 +47,7 @@ from fleetgrad.protocol.envelope import (
 from fleetgrad.protocol.messages import (
     MAX_DATAGRAM_SIZE,
     SCHEDULED_SLOT_COUNT,
+    DeviceSettings,
     Outcome,
     OutcomeCode,
     RefusalReason,
@@ -207,7 +211,9 @@ class Gateway:
         outcomes = [self._find_outcome(session, query.sequence, query.digest) for query in request.queries]
         if submission is not None:
             exchange.digest = exchange.digest or submission.compute_digest()
-            outcome = self._accept_submission(session, submission, exchange.digest)
+            outcome = self._accept_submission(
+                session, submission, exchange.digest, self._needs_settings(request)
+            )
             key = (session.agent_index, submission.sequence)
             if request.waits_for_outcome and outcome.code in _HELD_CODES and key not in self._waiting:
                 self._waiting[key] = (outcome.value, exchange)
@@ -219,12 +225,33 @@ class Gateway:
         schedule = self._create_schedule(session, now)
         reply = Reply(exchange.cookie, schedule, exchange.is_address_validated, outcomes=tuple(outcomes))
         reply.is_rolled_back = is_rolled_back
+        self._add_device_settings(exchange, reply)
         if request.recovers_sequence:
             held_sequences = self.pending.list_sequences(session.agent_index)
             with closing(self._committed.iterate_sequences(session.agent_index)) as decided_sequences:
                 used_sequences = heapq.merge(held_sequences, decided_sequences, reverse=True)
                 reply.highest_sequence = find_recovery_sequence(used_sequences)
         self._send_reply(exchange, reply)
+
+    def _find_newer_settings(self, request: Request) -> DeviceSettings | None:
+        settings = self._committed.state.device_settings
+        return settings if settings and settings.digest != request.settings_digest else None
+
+    def _needs_settings(self, request: Request) -> bool:
+        return self._committed.state.requires_device_settings and bool(self._find_newer_settings(request))
+
+    def _add_device_settings(self, exchange: Exchange, reply: Reply) -> None:
+        """Tell the device whether it acts, and with which reward and exploration it trains."""
+        request, session, state = exchange.request, exchange.session, self._committed.state
+        labels = (
+            msgspec.json.decode(session.labels_json) if state.rollout and state.rollout.label_shares else {}
+        )
+        reply.may_act = may_device_act(state.rollout, session.agent_id, labels)
+        reply.accepts_status = state.job_index > 0  # the log holds the job only after every upgrade
+        if request.fetch is not None and request.settings_digest is not None and not session.is_revoked:
+            reply.settings = self._find_newer_settings(request)
+        else:
+            reply.needs_settings = self._needs_settings(request)
 
     def _needs_cookie(self, exchange: Exchange) -> bool:
         """Return True if a cached part alone is too large for the address, so no reply needs to be built."""
@@ -281,7 +308,9 @@ class Gateway:
             tuple(slot_rounds),
         )
 
-    def _accept_submission(self, session: Session, submission: Submission, digest: bytes) -> Outcome:
+    def _accept_submission(
+        self, session: Session, submission: Submission, digest: bytes, needs_settings: bool
+    ) -> Outcome:
         spec = self._committed.state.spec
         for block_index, gradient in submission.gradients.items():
             if block_index >= spec.block_count or not is_valid_encoding(spec, gradient):
@@ -289,6 +318,8 @@ class Gateway:
                 submission = dataclasses.replace(submission, gradients={})
         if outcome := self._find_terminal_outcome(session, submission.sequence, digest):
             return outcome
+        if needs_settings:  # its gradients are another job's, and its round decides empty ones as stale
+            submission = dataclasses.replace(submission, gradients=dict.fromkeys(submission.gradients, b""))
         self.pending.add(session.agent_index, submission, digest)
         outcome = self._find_pending_outcome(session, submission.sequence, digest)
         return outcome or Outcome(submission.sequence, OutcomeCode.OVERLOADED)

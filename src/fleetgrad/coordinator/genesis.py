@@ -3,7 +3,7 @@
 import msgspec
 
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.entries import Genesis
+from fleetgrad.coordinator.entries import Genesis, Rollout
 from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.coordinator.job_inputs import capture_job
 from fleetgrad.coordinator.slots import choose_first_window_rounds
@@ -12,7 +12,7 @@ from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.policy.update_codec import encode_update
 
 
-def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
+def create_genesis_entry(job: JobConfig, unix_time: float = 0.0, rollout: Rollout | None = None) -> bytes:
     _, inputs, task, basis = capture_job(job)
     config = job.coordinator
     genesis = Genesis(
@@ -22,6 +22,7 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0) -> bytes:
         choose_first_window_rounds(config),
         job_inputs=msgspec.msgpack.encode(inputs),
         device_settings=create_device_settings(job, inputs.action_std),
+        rollout=rollout,
         initial_update=encode_update(create_initial_coefficients(job.policy, basis, task).blocks),
     )
     return create_entry(None, genesis, unix_time)

@@ -3,6 +3,7 @@
 None of this is needed for safety. At-most-once application rests on the committed manifests alone.
 """
 
+import sys
 from collections import OrderedDict
 from collections.abc import Iterable
 
@@ -29,6 +30,7 @@ class Session:
         "highest_counter",
         "is_revoked",
         "keys",
+        "labels_json",
         "next_refusal_time",
         "virtual_time",
     )
@@ -38,6 +40,7 @@ class Session:
         self.agent_index = record.agent_index
         self.is_revoked = record.is_revoked
         self.keys = keys
+        self.labels_json = sys.intern(record.labels_json)  # most devices share theirs with many others
         self.fault = DeviceFault.NONE
         """What the device reported with its fetch at `fetch_time`."""
         self.fetch_time = float("-inf")

@@ -18,6 +18,7 @@ from fleetgrad.coordinator.entries import (
     Quarantine,
     Reconfiguration,
     Rollback,
+    Rollout,
     Round,
     Step,
     encode_entry,
@@ -58,6 +59,7 @@ class State(msgspec.Struct, frozen=True):
     device_settings: DeviceSettings | None = None
     requires_device_settings: bool = False
     """True if a gradient counts only from a device that has received `device_settings`."""
+    rollout: Rollout | None = None
     quarantine_index: int = 0
     """Of the last `Quarantine` entry, or 0."""
 
@@ -154,6 +156,7 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             job_index=entry.index if body.job_inputs else 0,
             job_digest=hash_job(body.job_json, body.job_inputs) if body.job_inputs else b"",
             device_settings=body.device_settings,
+            rollout=body.rollout,
         )
     if state is None or isinstance(body, Genesis):
         raise ChainError(
@@ -171,6 +174,8 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             if body.previous_index != state.quarantine_index:
                 raise ChainError(f"previous_index={body.previous_index}, expected {state.quarantine_index}")
             return replace(state, quarantine_index=entry.index)
+        case Rollout():
+            return replace(state, rollout=body)
         case OperatorPause():
             return replace(state, operator_pause_reason=body.reason)
         case Reconfiguration():

@@ -9,6 +9,9 @@ from fleetgrad.protocol.messages import (
     MAX_BLOCKS_PER_SUBMISSION,
     MAX_PARTS_PER_REQUEST,
     MAX_QUERIES_PER_REQUEST,
+    MAX_SETTING_COUNT,
+    DeviceFault,
+    DeviceSettings,
     Fetch,
     Outcome,
     OutcomeCode,
@@ -28,6 +31,7 @@ EXCHANGE_PATH = "/v1/exchange"
 _REQUEST_PREFIX = struct.Struct("<BI")  # message_version, counter: the same in every message version
 _REQUEST_HEADER = struct.Struct("<BI4s8sQBB")
 _FETCH = struct.Struct("<QQHB")
+_DEVICE_STATUS = struct.Struct("<4sB")
 _QUERY = struct.Struct("<I8s")
 _SUBMISSION_HEADER = struct.Struct("<IQB")
 _GRADIENT_HEADER = struct.Struct("<HH")
@@ -36,9 +40,11 @@ _REPLY_HEADER = struct.Struct("<B8sBIIIIBHHBB")
 _OUTCOME = struct.Struct("<IBQ")
 _PART_HEADER = struct.Struct("<QQ16sHH")
 
-_HAS_FETCH, _HAS_SUBMISSION, _WAITS_FOR_OUTCOME, _RECOVERS_SEQUENCE = 1, 2, 4, 8
+_HAS_FETCH, _HAS_SUBMISSION, _WAITS_FOR_OUTCOME, _RECOVERS_SEQUENCE, _HAS_STATUS = 1, 2, 4, 8, 16
 _HAS_PART, _ADDRESS_VALIDATED, _ROLLED_BACK = 1, 2, 4
+_ACCEPTS_STATUS, _NEEDS_SETTINGS, _HAS_SETTINGS, _CONTROL_GROUP = 8, 16, 32, 64
 _STATUS_SERVED = 0
+_FAULTS = {fault.value: fault for fault in DeviceFault}
 
 
 class DecodeError(ValueError):
@@ -98,6 +104,7 @@ def encode_request(request: Request) -> bytes:
         | _HAS_SUBMISSION * (submission is not None)
         | _WAITS_FOR_OUTCOME * request.waits_for_outcome
         | _RECOVERS_SEQUENCE * request.recovers_sequence
+        | _HAS_STATUS * (request.settings_digest is not None)
     )
     data = _REQUEST_HEADER.pack(
         MESSAGE_VERSION,
@@ -108,6 +115,8 @@ def encode_request(request: Request) -> bytes:
         flags,
         len(request.queries),
     )
+    if request.settings_digest is not None:
+        data += _DEVICE_STATUS.pack(request.settings_digest, request.fault)
     for query in request.queries:
         data += _QUERY.pack(query.sequence, query.digest)
     if fetch is not None:
@@ -129,8 +138,9 @@ def decode_request(data: bytes) -> Request:
     version, counter, fingerprint, cookie, highest_version, flags, query_count = reader.read_fields(
         _REQUEST_HEADER
     )
-    if version != MESSAGE_VERSION or query_count > MAX_QUERIES_PER_REQUEST or flags > 15:
+    if version != MESSAGE_VERSION or query_count > MAX_QUERIES_PER_REQUEST or flags > 31:
         raise DecodeError(f"message_version={version}, query_count={query_count} or flags={flags} is invalid")
+    settings_digest, fault = reader.read_fields(_DEVICE_STATUS) if flags & _HAS_STATUS else (None, 0)
     queries = tuple([Query(*reader.read_fields(_QUERY)) for _ in range(query_count)])
     fetch = Fetch(*reader.read_fields(_FETCH)) if flags & _HAS_FETCH else None
     submission = _read_submission(reader) if flags & _HAS_SUBMISSION else None
@@ -152,6 +162,8 @@ def decode_request(data: bytes) -> Request:
         queries,
         waits_for_outcome,
         recovers_sequence,
+        settings_digest,
+        _FAULTS.get(fault, DeviceFault.OTHER),
     )
 
 
@@ -164,7 +176,11 @@ def encode_reply(reply: Reply | Refusal) -> bytes:
         reply.cookie,
         _HAS_PART * (part is not None)
         | _ADDRESS_VALIDATED * reply.is_address_validated
-        | _ROLLED_BACK * reply.is_rolled_back,
+        | _ROLLED_BACK * reply.is_rolled_back
+        | _ACCEPTS_STATUS * reply.accepts_status
+        | _NEEDS_SETTINGS * reply.needs_settings
+        | _HAS_SETTINGS * (reply.settings is not None)
+        | _CONTROL_GROUP * (not reply.may_act),
         reply.highest_sequence,
         schedule.round_index,
         schedule.round_milliseconds,
@@ -178,12 +194,22 @@ def encode_reply(reply: Reply | Refusal) -> bytes:
     data += bytes(map(sub, schedule.slot_rounds, (schedule.round_index, *schedule.slot_rounds)))
     for outcome in reply.outcomes:
         data += _OUTCOME.pack(outcome.sequence, outcome.code, outcome.value)
+    if reply.settings is not None:
+        data += reply.settings.encode_values()
     if part is not None:
         data += _PART_HEADER.pack(
             part.base_version, part.target_version, part.policy_digest, part.part_count, part.part_index
         )
         data += part.data
     return data
+
+
+def _read_settings(reader: _Reader) -> DeviceSettings:
+    (value_count,) = reader.read_bytes(1)
+    if not 1 <= value_count <= MAX_SETTING_COUNT:
+        raise DecodeError(f"value_count={value_count} is outside 1 to {MAX_SETTING_COUNT}")
+    values = reader.read_fields(struct.Struct(f"<{value_count}f"))
+    return DeviceSettings(values[0], values[1:])
 
 
 def _read_reply(reader: _Reader) -> Reply:
@@ -206,6 +232,7 @@ def _read_reply(reader: _Reader) -> Reply:
     outcomes = tuple(
         [Outcome(sequence, OutcomeCode(code), value) for sequence, code, value in outcome_fields]
     )
+    settings = _read_settings(reader) if flags & _HAS_SETTINGS else None
     part = None
     if flags & _HAS_PART:
         base_version, target_version, digest, part_count, part_index = reader.read_fields(_PART_HEADER)
@@ -215,7 +242,19 @@ def _read_reply(reader: _Reader) -> Reply:
             base_version, target_version, digest, part_count, part_index, reader.read_remainder()
         )
     is_address_validated, is_rolled_back = bool(flags & _ADDRESS_VALIDATED), bool(flags & _ROLLED_BACK)
-    return Reply(cookie, schedule, is_address_validated, highest_sequence, outcomes, part, is_rolled_back)
+    return Reply(
+        cookie,
+        schedule,
+        is_address_validated,
+        highest_sequence,
+        outcomes,
+        part,
+        is_rolled_back,
+        accepts_status=bool(flags & _ACCEPTS_STATUS),
+        needs_settings=bool(flags & _NEEDS_SETTINGS),
+        settings=settings,
+        may_act=not flags & _CONTROL_GROUP,
+    )
 
 
 def decode_reply(data: bytes) -> Reply | Refusal:

@@ -4,6 +4,7 @@ import hashlib
 import struct
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cached_property
 
 MAX_DATAGRAM_SIZE = 1232
 """The UDP payload that fits a 1,280-byte IPv6 path."""
@@ -18,6 +19,10 @@ SUBMISSION_DIGEST_SIZE = 8
 MAX_SEQUENCE = 2**32 - 1
 COOKIE_SIZE = 8
 EMPTY_COOKIE = bytes(COOKIE_SIZE)
+SETTINGS_DIGEST_SIZE = 4
+NO_SETTINGS_DIGEST = bytes(SETTINGS_DIGEST_SIZE)
+MAX_SETTING_COUNT = 6
+"""More would not fit a datagram beside a whole part."""
 LATEST_VERSION = 0
 """As `Fetch.target_version`, asks for the head of the log."""
 
@@ -70,7 +75,7 @@ class DeviceFault(IntEnum):
     """No plausible model of the building fits the device's log."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class DeviceSettings:
     """The part of the job that a device applies when it computes a gradient. Values are float32."""
 
@@ -81,6 +86,10 @@ class DeviceSettings:
     def encode_values(self) -> bytes:
         values = (self.action_std, *self.reward_weights)
         return struct.pack(f"<B{len(values)}f", len(values), *values)
+
+    @cached_property
+    def digest(self) -> bytes:
+        return hashlib.blake2b(self.encode_values(), digest_size=16).digest()[:SETTINGS_DIGEST_SIZE]
 
 
 @dataclass(slots=True)
@@ -133,6 +142,10 @@ class Request:
     """Delay the reply until the submission's slot has been decided. Not allowed with `fetch`."""
     recovers_sequence: bool = False
     """Fill in `Reply.highest_sequence`."""
+    settings_digest: bytes | None = None
+    """Of the device's settings, or `NO_SETTINGS_DIGEST`. If None, the request has no status section."""
+    fault: DeviceFault = DeviceFault.NONE
+    """Sent only in the status section."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -177,6 +190,13 @@ class Reply:
     part: UpdatePart | None = None
     is_rolled_back: bool = False
     """A rollback was committed after the request's `highest_version_seen`."""
+    accepts_status: bool = False
+    """Every replica decodes a request's status section."""
+    needs_settings: bool = False
+    """The device's gradients are stale until it has fetched the job's settings."""
+    settings: DeviceSettings | None = None
+    may_act: bool = True
+    """False if the device is in the control group of a staged rollout."""
 
 
 @dataclass(slots=True)

@@ -15,7 +15,7 @@ from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator import job as jobs
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Entry, decode_entry
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Entry, Rollout, decode_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
@@ -127,6 +127,31 @@ class AdminClient:
         """Replace the job at `parent_job_index` with the result of `capture_job_update`."""
         commit_write = partial(self.send_request, schema=WriteResult)
         return upload_job(commit_write, job, self.get_head_index(), parent_job_index, reason)
+
+    def get_rollout(self) -> Rollout:
+        return self.send_request(api.GetRollout(), Rollout)
+
+    def set_rollout(
+        self,
+        fraction: float,
+        labels: Mapping[str, str] = {},
+        keeps_label_shares: bool = False,
+        reason: str = "",
+    ) -> WriteResult:
+        """Set the share of the devices with all of `labels` that acts on the policy."""
+        if not 0 <= fraction <= 1:
+            raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
+        request = api.SetRollout(self._create_write_id(), fraction, dict(labels), keeps_label_shares, reason)
+        return self.send_request(request, WriteResult)
+
+    def read_rollout_entries(self) -> list[Entry]:
+        """Return the genesis entry and every enrolment, revocation and rollout, oldest first."""
+        entries: list[Entry] = []
+        max_index = self.get_head_index()
+        while max_index > 0:
+            entries += map(decode_entry, self.send_request(api.ReadRolloutEntries(max_index), list[bytes]))
+            max_index = entries[-1].index - 1
+        return entries[::-1]
 
     def get_server_key(self, includes_private_key: bool = False) -> documents.ServerKey:
         return self.send_request(api.GetServerKey(includes_private_key), documents.ServerKey)

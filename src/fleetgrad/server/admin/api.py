@@ -79,6 +79,16 @@ class ListAdminEntries(_Request):
     max_count: PageSize
 
 
+class GetRollout(_Request):
+    pass
+
+
+class ReadRolloutEntries(_Request):
+    """The newest entries up to `max_index` on which the devices' arms depend."""
+
+    max_index: Index
+
+
 class FindDevices(_Request):
     names: list[str]
 
@@ -168,12 +178,21 @@ class UpdateJob(_Request):
     is_migration: bool
 
 
-NEW_ENTRY_REQUESTS = (SetQuarantine, AddJobPart, UpdateJob)
+class SetRollout(_Request):
+    write_id: WriteId
+    fraction: Annotated[float, msgspec.Meta(ge=0, le=1)]
+    labels: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)]
+    keeps_label_shares: bool
+    reason: Reason
+
+
+NEW_ENTRY_REQUESTS = (SetRollout, SetQuarantine, AddJobPart, UpdateJob)
 """A replica from before release 0.5.0 cannot read the entries of these requests."""
 
 WriteRequest = (
     AddJobPart
     | UpdateJob
+    | SetRollout
     | EnrolDevices
     | RevokeDevices
     | SetQuarantine
@@ -181,6 +200,16 @@ WriteRequest = (
     | RollBackPolicy
     | ConfigureTraining
 )
-LogQuery = GetHeadIndex | GetJob | GetPolicy | ReadEntries | ListVersions | GetVersion | ListAdminEntries
+LogQuery = (
+    GetHeadIndex
+    | GetJob
+    | GetRollout
+    | ReadRolloutEntries
+    | GetPolicy
+    | ReadEntries
+    | ListVersions
+    | GetVersion
+    | ListAdminEntries
+)
 DeviceQuery = FindDevices | ListDevices | ListOutcomes
 Request = GetStatus | GetDashboard | GetServerKey | ListSuspects | LogQuery | DeviceQuery | WriteRequest

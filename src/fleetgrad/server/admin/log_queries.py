@@ -10,6 +10,7 @@ from fleetgrad.coordinator import entries
 from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
 from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
+from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.errors import InputError
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import OutcomeCode
@@ -59,6 +60,17 @@ def _read_entry_page(archive: Archive, first_index: int, max_count: int) -> list
             break
         page += batch
         byte_count += sum(map(len, batch))
+    return page
+
+
+def _read_rollout_entries(archive: Archive, max_index: int) -> list[bytes]:
+    kinds = (entries.Genesis, entries.Enrolment, entries.Revocation, entries.Rollout)
+    page, byte_count = [], 0
+    for entry in archive.entries.iterate_admin_entries():
+        if entry.index <= max_index and isinstance(entry.body, kinds):
+            page.append(entries.encode_entry(entry))
+            if (byte_count := byte_count + len(page[-1])) >= _MAX_PAGE_BYTES:
+                break
     return page
 
 
@@ -138,6 +150,9 @@ def _describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
             action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
         case entries.Reconfiguration(config=config):
             action, details = "configure", [f"{k}={v}" for k, v in msgspec.structs.asdict(config).items()]
+        case entries.Rollout(fraction=fraction, label_shares=shares, reason=reason):
+            texts = [f"{format_labels(share.labels)}: {share.fraction}" for share in shares]
+            action, details = "rollout", [f"fraction={fraction}", *texts, reason]
         case entries.JobUpdate(changes=changes, reason=reason):
             action, details = "update", [*changes, reason]
         case _:
@@ -156,6 +171,10 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
             return archive.head_index
         case api.GetJob():
             return read_job(archive).config, archive.state.spec
+        case api.GetRollout():
+            return archive.state.rollout or entries.Rollout(b"", 1.0)
+        case api.ReadRolloutEntries():
+            return _read_rollout_entries(archive, query.max_index)
         case api.GetPolicy():
             return _get_policy(archive, resolve_version(query.version))
         case api.ReadEntries():

@@ -26,6 +26,7 @@ from fleetgrad.coordinator.entries import (
 )
 from fleetgrad.coordinator.job import create_job_update
 from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollout import change_rollout
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
@@ -185,6 +186,8 @@ def _create_body(
             return OperatorPause(request.reason)
         case api.RollBackPolicy():
             return create_rollback(archive, request.source_version, request.reason)
+        case api.SetRollout(fraction=fraction, labels=labels, reason=reason):
+            return change_rollout(archive.state.rollout, fraction, labels, request.keeps_label_shares, reason)
         case api.AddJobPart():
             return JobPart(request.data)
         case api.UpdateJob():

@@ -29,6 +29,7 @@ from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.job import Job, list_job_changes, read_job, read_job_entry
 from fleetgrad.coordinator.job_inputs import capture_job_update
+from fleetgrad.coordinator.rollout import INITIAL_FRACTION, create_rollout
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.server.cluster.addresses import normalize_host, select_listen_host
@@ -185,6 +186,8 @@ def _write_archives(
             source_archive.connection.backup(connection)
     with contextlib.closing(Archive(paths[0])) as archive:
         if not isinstance(source, Path):
-            archive.append_entries([create_genesis_entry(source, time.time())])
+            # A cluster on a faster clock has only simulated devices.
+            rollout = create_rollout(INITIAL_FRACTION) if source.coordinator.time_scale == 1 else None
+            archive.append_entries([create_genesis_entry(source, time.time(), rollout)])
     for path in paths[1:]:
         sync_path(shutil.copyfile(paths[0], path))

@@ -1,0 +1,79 @@
+"""`fleetgrad rollout`: choose which devices act on the policy."""
+
+from collections import Counter
+from typing import Annotated, Any
+
+import typer
+
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_assignments
+from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.coordinator.entries import LabelShare
+from fleetgrad.coordinator.rollout import find_share, format_labels, may_device_act
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server.admin_client import AdminClient
+
+application = create_application("Choose which devices act on the policy, and measure the savings.")
+
+
+def _describe_rollout(client: AdminClient) -> dict[str, Any]:
+    rollout, device_counts, acting_counts = client.get_rollout(), Counter[str](), Counter[str]()
+    for device in client.iterate_devices({}):
+        if not device.is_revoked:
+            rule = format_labels(find_share(rollout, device.labels).labels)
+            device_counts[rule] += 1
+            acting_counts[rule] += may_device_act(rollout, compute_agent_id(device.name), device.labels)
+    return {
+        "fraction": rollout.fraction,
+        "device_count": device_counts.total(),
+        "acting_count": acting_counts.total(),
+        "shares": [
+            {
+                "labels": share.labels,
+                "fraction": share.fraction,
+                "device_count": device_counts[format_labels(share.labels)],
+                "acting_count": acting_counts[format_labels(share.labels)],
+            }
+            for share in (*rollout.label_shares, LabelShare({}, rollout.fraction))
+        ],
+    }
+
+
+@application.command("set")
+def set_rollout(
+    fraction: Annotated[float, typer.Argument(help="The share of the devices that acts, from 0 to 1.")],
+    label: Annotated[
+        list[str] | None, typer.Option(metavar="KEY=VALUE", help="Only devices with all given labels.")
+    ] = None,
+    keeps_label_shares: Annotated[
+        bool, typer.Option("--keep-labels", help="Without --label: leave the shares of labels unchanged.")
+    ] = False,
+    reason: ReasonOption = "",
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Commit the share of devices that acts on the policy. The others keep their schedule."""
+    client, labels = AdminClient(directory), parse_assignments(label)
+    if labels and next(client.iterate_devices(labels, page_size=1), None) is None:
+        raise InputError(f"no device has the labels {format_labels(labels)}")
+    result = client.set_rollout(fraction, labels, keeps_label_shares, reason)
+    print_result({"entry_index": result.head_index, **_describe_rollout(client)}, as_json)
+
+
+@application.command("show")
+def print_rollout(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
+    """Show each share, and how many devices act."""
+    print_result(_describe_rollout(AdminClient(directory)), as_json)
+
+
+@application.command("devices")
+def list_device_arms(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
+    """List the devices that act."""
+    client = AdminClient(directory)
+    rollout = client.get_rollout()
+    rows = [
+        {"name": device.name, "labels": device.labels}
+        for device in client.iterate_devices({})
+        if not device.is_revoked and may_device_act(rollout, compute_agent_id(device.name), device.labels)
+    ]
+    print_result(rows, as_json)

@@ -1,0 +1,57 @@
+"""Each device's arm of the rollout over time, replayed from the administrators' entries."""
+
+from typing import NamedTuple
+
+from fleetgrad.coordinator.entries import Enrolment, Genesis, Revocation, Rollout
+from fleetgrad.coordinator.rollout import find_share, format_labels, may_device_act
+from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server.admin_client import AdminClient
+
+
+class ArmChange(NamedTuple):
+    unix_time: float
+    """Of the commit. The device learns of it with its next reply."""
+    may_act: bool
+    fraction: float
+    """The probability with which the device was assigned to act."""
+    rule: str = ""
+    """The labels of the share that applies, as `KEY=VALUE,...`. Empty for the fleet's share."""
+
+
+class DeviceArms(NamedTuple):
+    labels: dict[str, str]
+    changes: list[ArmChange]
+    """Oldest first. The first is at the device's enrolment."""
+    revocation_unix_time: float | None = None
+    """A revoked device gets no reply, so later changes do not apply to it."""
+
+
+def _record_arm(name: str, device: DeviceArms, rollout: Rollout | None, unix_time: float) -> None:
+    share = find_share(rollout, device.labels)
+    may_act = may_device_act(rollout, compute_agent_id(name), device.labels)
+    change = ArmChange(unix_time, may_act, share.fraction, format_labels(share.labels))
+    if device.revocation_unix_time is None and not (device.changes and device.changes[-1][1:] == change[1:]):
+        device.changes.append(change)
+
+
+def read_device_arms(client: AdminClient) -> dict[str, DeviceArms]:
+    """Return every device's history by name."""
+    rollout, devices = None, dict[str, DeviceArms]()
+    for entry in client.read_rollout_entries():
+        match entry.body:
+            case Genesis():
+                rollout = entry.body.rollout
+            case Rollout():
+                rollout = entry.body
+                for name, arms in devices.items():
+                    _record_arm(name, arms, rollout, entry.unix_time)
+            case Enrolment(devices=enrolled_devices):
+                for device in enrolled_devices:
+                    arms = devices.get(device.name, DeviceArms({}, []))._replace(labels=device.labels)
+                    devices[device.name] = arms
+                    _record_arm(device.name, arms, rollout, entry.unix_time)
+            case Revocation(agent_indexes=agent_indexes):
+                names = list(devices)  # agent indexes count from 1, in order of enrolment
+                for name in (names[agent_index - 1] for agent_index in agent_indexes):
+                    devices[name] = devices[name]._replace(revocation_unix_time=entry.unix_time)
+    return devices

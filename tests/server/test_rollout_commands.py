@@ -1,0 +1,36 @@
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.messages import Fetch
+from fleetgrad.server.admin.rollout import read_device_arms
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.cluster.local import LocalCluster
+from tests.server.harness import JOB, WireDevice, run_command
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_commands_replies_and_history_agree_on_each_arm(tmp_path):
+    directory = tmp_path / "cluster"
+    with LocalCluster(directory, JOB):
+        admin = AdminClient(directory)
+        devices = [WireDevice(admin, f"device-{index}") for index in range(40)]
+        admin.enrol_devices(replace(d.device, labels={"site": "ab"[i % 2]}) for i, d in enumerate(devices))
+        assert run_command(directory, "rollout", "show")["fraction"] == 0.05
+        for arguments in (["5"], ["nan"], ["1", "--label", "site=c"]):
+            with pytest.raises(InputError, match=r"not from 0 to 1|no device has the labels site=c"):
+                run_command(directory, "rollout", "set", *arguments)
+        run_command(directory, "rollout", "set", 0.5)
+        result = run_command(directory, "rollout", "set", 1, "--label", "site=a", "--reason", "pilot")
+        assert result["shares"][0]["acting_count"] == result["shares"][1]["device_count"] == 20
+        assert admin.list_admin_entries(1)[0].details == "fraction=0.5; site=a: 1.0; pilot"
+        replies = [d.wait_for_reply(admin.replicas[i % 3], fetch=Fetch(0)) for i, d in enumerate(devices)]
+        assert all(reply.part for reply in replies)
+        acting_names = {d.name for d, reply in zip(devices, replies, strict=True) if reply.may_act}
+        assert acting_names == {row["name"] for row in run_command(directory, "rollout", "devices")}
+        admin.revoke_devices(["device-1"])
+        arms = read_device_arms(admin)
+    assert acting_names == {name for name in arms if arms[name].changes[-1].may_act}
+    assert [change[2:] for change in arms["device-0"].changes] == [(0.05, ""), (0.5, ""), (1.0, "site=a")]
+    assert [name for name in arms if arms[name].revocation_unix_time] == ["device-1"]
