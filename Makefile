@@ -31,7 +31,7 @@ maintained-etcd-test: $(INSTALLED) $(MAINTAINED_ETCD)
 lower-bounds-test: $(INSTALLED)
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/lower-bounds
 	$(BIN)/uv pip install --quiet --compile-bytecode --python build/lower-bounds --resolution lowest-direct \
-		--editable '.[onnx,weather]' $$(grep -E '^(hypothesis|onnxruntime|pytest)' requirements.lock)
+		--editable '.[onnx]' $$(grep -E '^(hypothesis|onnxruntime|pytest)' requirements.lock)
 	build/lower-bounds/bin/pytest tests/cli tests/config tests/envs tests/protocol tests/reports \
 		tests/server/test_commands.py tests/server/test_transports.py
 

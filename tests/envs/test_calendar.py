@@ -125,6 +125,7 @@ def format_hourly_rows(header, template, rows=HOURLY_ROWS):
     ("text", "settings"),
     [
         ("Start Time,Price ($/kWh)\n00:00,0.1\n16:00,0.4\n19:00,0.1\n24:00,0.1", {}),
+        ("Prices in EUR/MWh\nstart,price\n16:00,400\n19:00,100", {}),
         ("start,price (¢)\n16:00,40\n19:00,10", {}),
         ("start,price,unit\n16:00,400,EUR/MWh\n19:00,10,ct/kWh", {}),
         ("start,price,note,zone\n16:00,400,peak,DE\n19:00,100,,DE", {"price_unit": "USD per MWh"}),
@@ -211,6 +212,10 @@ def test_hourly_series_may_omit_repeated_prices_but_not_its_end_or_a_day(read_fi
         ("start,price,note\n16:00,0.4,weekdays only", "may change the meaning of a row: note"),
         ("start,price,unit\n16:00,4,$/therm", "unknown unit 'therm'"),
         ("start,price ($/kWh),unit\n16:00,4,$/MWh", "units disagree"),
+        ("start,price,unit\n16:00,4,", "no energy unit"),
+        ("All times are UTC\nstart,price\n16:00,4", "names the zone utc"),
+        (",start,price\n2026-07-03,16:00,4", "'2026-07-03' has no header"),
+        ("start,end_date,price\n16:00,2026-07-03,4", "end_date needs an `end`"),
         ("start,price,rate\n16:00,4,5", "price, rate could be the price"),
         ("time,lmp\n16:00,4", "set `columns` in environment.calendar.tariff_format"),
     ],

@@ -107,6 +107,10 @@ class Schema:
     def read_rows(self, path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
         """Return the selected rows of a file, and its columns' roles."""
         table = read_table(path, *self.describe_header(file_format))
+        for text in filter(_SIGNIFICANT_VALUE.search, sorted(table.unnamed_texts)):
+            raise InputError(
+                f"{path}: the column with the value {text!r} has no header; name it or delete it"
+            )
         for header, value in file_format.select.items():
             table = table.select_rows(find_value(path, header, table.columns[normalize_name(header)], value))
         roles = self.assign_roles(path, table.columns, file_format)

@@ -53,8 +53,10 @@ class Intervals:
     ends: FloatArray | None
     is_skipped: BoolArray
     """The start is a local time that daylight saving skips."""
+    is_repeated: BoolArray
+    """The start is a local time that daylight saving repeats."""
     is_ambiguous: BoolArray
-    """The start is a local time that daylight saving repeats, and the row order does not resolve it."""
+    """The start is repeated, and the row order does not resolve it."""
 
 
 class TimeColumns:
@@ -66,7 +68,7 @@ class TimeColumns:
         self._time_zone = load_time_zone(file_format.time_zone or time_zone)
         self.column = roles.get("start") or roles["end"]
         """The column that identifies a row's time in messages."""
-        self._texts = {role: table.columns[name] for role, name in roles.items()}
+        self._texts = {role: table.columns[name] for role, name in roles.items() if name in table.columns}
         for pattern in _UNAMBIGUOUS_RANGES if "end" not in roles else ():
             ranges = [match for text in self._texts["start"] if (match := pattern.fullmatch(text))]
             if ranges and len(ranges) == len(table.line_numbers):
@@ -80,6 +82,10 @@ class TimeColumns:
                 self._texts[role] = [re.sub(r"^(\d\d?)$", r"\1:00", text) for text in self._texts[role]]
         first_texts = self._texts["start" if "start" in roles else "end"][:1]
         self.is_dated = "date" in roles or not all(map(cells.TIME_OF_DAY_PATTERN.fullmatch, first_texts))
+        if "end_date" in roles and not ("end" in roles and self.is_dated):
+            raise InputError(
+                f"{table.path}: the column {roles['end_date']} needs an `end`, and a dated start"
+            )
 
     def _view_role(self, role: str) -> tuple[Table, str]:
         name = self._roles[role]
@@ -92,11 +98,12 @@ class TimeColumns:
             return self._time_zone
         if re.search(r"(utc|gmt)(?!_?\d)(_|$)", column):
             return UTC
+        words = words or set(re.findall(r"\b(utc|gmt)\b", self._table.title.lower()))
         for value in values if words else ():
             if value.tzinfo is None and str(self._time_zone.tzname(value)).lower() not in words:
                 raise InputError(
-                    f"{self._table.path}: the header {self._table.headers[column]!r} names another zone than "
-                    f"{self._time_zone.tzname(value)}; set `time_zone` in the file's format"
+                    f"{self._table.path}: the title or header names the zone {'/'.join(sorted(words))}, "
+                    f"not {self._time_zone.tzname(value)}; set `time_zone` in the file's format"
                 )
         return self._time_zone
 
@@ -199,7 +206,7 @@ class TimeColumns:
             for index in np.flatnonzero((ends <= starts) & (first <= second)).tolist():
                 problem = f"not after start={self._texts['start'][index]!r}"
                 raise self._table.create_error(index, self._roles["end"], problem)
-        return Intervals(starts, ends, first > second, is_ambiguous)
+        return Intervals(starts, ends, first > second, is_repeated, is_ambiguous)
 
     def require_exact_starts(self, intervals: Intervals, is_used: BoolArray) -> None:
         for is_invalid, problem in (

@@ -36,6 +36,10 @@ class Table:
     line_numbers: list[int]
     headers: dict[str, str]
     """Each column's header as the file spells it."""
+    title: str = ""
+    """The text above the header."""
+    unnamed_texts: frozenset[str] = frozenset()
+    """The cells of the columns without a header."""
 
     def create_error(self, row_index: int, column: str, problem: str) -> InputError:
         value = self.columns[column][row_index]
@@ -133,8 +137,10 @@ def find_header(
 
 def read_table(path: Path, required_columns: Sequence[str], advice: str = "") -> Table:
     """Read the rows below the header that `find_header` finds."""
-    lines = io.StringIO(read_text(path))
+    text = read_text(path)
+    lines = io.StringIO(text)
     header_line, delimiter, headers = find_header(path, lines, required_columns, advice)
+    title = "\n".join(text[: lines.tell()].split("\n")[: header_line - 1])
     names = [normalize_name(header) for header in headers]
     width = max(index for index, name in enumerate(names) if name) + 1
     key_index = next(index for index, name in enumerate(names) if re.fullmatch(required_columns[0], name))
@@ -164,4 +170,7 @@ def read_table(path: Path, required_columns: Sequence[str], advice: str = "") ->
         values += row
         line_numbers.append(line_number)
     columns = {name: list(map(str.strip, values[index::width])) for index, name in enumerate(names) if name}
-    return Table(path, delimiter, columns, line_numbers, dict(zip(names, headers, strict=True)))
+    unnamed = frozenset(cell for index in range(width) if not names[index] for cell in values[index::width])
+    return Table(
+        path, delimiter, columns, line_numbers, dict(zip(names, headers, strict=True)), title, unnamed
+    )

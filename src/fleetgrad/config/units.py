@@ -20,6 +20,7 @@ PRICE_UNITS: Units = (
     | dict.fromkeys(_HUNDREDTHS.split(), ("currency", 0.01))
     | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
 )
+_TITLE_UNIT_PATTERN = re.compile(r"\S{1,9} ?(?:/|per) ?[km]?wh\b|\bin (?:cents|pence)\b", re.IGNORECASE)
 
 
 def create_suffix_pattern(units: Units) -> str:
@@ -53,9 +54,10 @@ def read_unit_factors(
     setting: tuple[str, str],
     is_energy_required: bool,
 ) -> FloatArray:
-    """Return each row's factor. The (key, value) `setting`, the header and `unit_columns` must agree."""
+    """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    common_words = _split_words(setting[1]) + [word for word in _split_words(header) if word in units]
+    stated = " ".join([header, *_TITLE_UNIT_PATTERN.findall(table.title)])
+    common_words = _split_words(setting[1]) + [word for word in _split_words(stated) if word in units]
     rows = [" ".join(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors: dict[str, float] = {}
     for index, text in enumerate(rows):

@@ -37,7 +37,7 @@ def _format_label(name: str) -> str:
     return name.replace("_", " ").replace("$", r"\$")  # Matplotlib reads $...$ as a formula
 
 
-def _compute_error_bars(estimates: Sequence[Estimate]) -> list[list[float]]:
+def compute_error_bars(estimates: Sequence[Estimate]) -> list[list[float]]:
     return [
         [max(estimate.value - estimate.low, 0) for estimate in estimates],
         [max(estimate.high - estimate.value, 0) for estimate in estimates],
@@ -49,7 +49,7 @@ def _draw_metric(title: str, comparison: Comparison, axes: Axes) -> None:
     bars = axes.bar(
         [_format_label(name).replace(" ", "\n") for name in names],
         [estimate.value for estimate in estimates],
-        yerr=_compute_error_bars(estimates),
+        yerr=compute_error_bars(estimates),
         color=[_get_color(name) for name in names],
     )
     axes.bar_label(bars, fmt="%.2f", padding=2)
@@ -64,7 +64,7 @@ def _draw_groups(groups: dict[str, Comparison], axes: Axes) -> None:
         axes.errorbar(
             [estimate.value for estimate in estimates],
             [index + 0.22 * (offset - (len(names) - 1) / 2) for index in range(len(groups))],
-            xerr=_compute_error_bars(estimates),
+            xerr=compute_error_bars(estimates),
             fmt="o",
             markersize=4,
             color=_get_color(name),
@@ -138,6 +138,10 @@ def plot_report(
     handles = [Patch(color=_get_color(name), label=_format_label(name)) for name in names]
     figure.legend(handles=handles, loc="outside lower center", ncols=len(handles), frameon=False)
     figure.suptitle(f"{report.metrics['return'].episode_count:,} held-out episodes, 95% confidence intervals")
+    save_figure(figure, path)
+
+
+def save_figure(figure: Figure, path: Path) -> None:
     try:
         figure.savefig(path, dpi=110)
     except (OSError, ValueError) as error:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import MIN_CALENDAR_DAYS, CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, load_time_zone
 from fleetgrad.envs.buildings.days import CALENDAR_STREAM, HOURS, Events, Weather
@@ -70,6 +70,16 @@ def compute_hour_starts(config: CalendarConfig) -> FloatArray:
     ]
     hour_starts: FloatArray = np.array(midnights) + HOURS * HOUR_SECONDS
     return hour_starts
+
+
+def find_hour_indexes(config: CalendarConfig, times: FloatArray) -> tuple[IntArray, IntArray] | None:
+    """Return the (hour, day) indexes of Unix times, or None if one lies outside the calendar."""
+    starts = compute_hour_starts(config)
+    days = np.searchsorted(starts[0], times, side="right") - 1
+    if days.min() < 0 or times.max() >= starts.max() + HOUR_SECONDS:
+        return None
+    # The last hour of a 25-hour day is in no episode, and takes the values of the hour before it.
+    return np.minimum((times - starts[0, days]) // HOUR_SECONDS, len(starts) - 1).astype(np.intp), days
 
 
 def read_calendar(config: CalendarConfig) -> Calendar:

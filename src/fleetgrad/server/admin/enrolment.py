@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import re
+import unicodedata
 from pathlib import Path
 
 import msgspec
@@ -45,7 +46,12 @@ def parse_public_key(text: str) -> bytes:
 
 
 def _get_label_columns(table: Table) -> dict[str, list[str]]:
-    return {key: cells for key, cells in table.columns.items() if key not in ("name", "public_key")}
+    """Accents are composed, as a keyboard types them, so that `--label` finds the value."""
+    return {
+        key: [unicodedata.normalize("NFC", cell) for cell in cells]
+        for key, cells in table.columns.items()
+        if key not in ("name", "public_key")
+    }
 
 
 def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:

@@ -1,0 +1,113 @@
+"""`fleetgrad rollout report`."""
+
+from collections.abc import Callable
+from datetime import datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, NamedTuple
+
+import typer
+from msgspec.structs import replace
+
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
+from fleetgrad.cli.output import JsonOption, print_result
+from fleetgrad.config.environment import CalendarConfig
+from fleetgrad.config.files import convert_table, read_toml
+from fleetgrad.config.intervals import load_time_zone
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.envs.buildings.calendar import Calendar, find_hour_indexes, read_calendar
+from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.arms import ArmHistory, find_experiment
+
+if TYPE_CHECKING:  # the other rollout commands do not wait for Arrow and SciPy
+    from fleetgrad.reports.rollout.report import RolloutReport
+
+
+class CommittedRollout(NamedTuple):
+    """What the report needs from a cluster: the devices' arms, and the job's calendar if it has one."""
+
+    history: ArmHistory
+    calendar_config: CalendarConfig | None
+    calendar: Calendar | None
+
+
+def _print_report(report: "RolloutReport", as_json: bool) -> None:
+    document = vars(report).copy()
+    if not as_json:
+        del document["hourly_kw"]
+        document["metrics"] = [
+            {
+                "per meter": name,
+                "acting": effect.acting.value,
+                "control": effect.control.value,
+                "difference": f"{effect.difference.value:+.3g}",
+                "95% interval": f"{effect.difference.low:+.3g} to {effect.difference.high:+.3g}",
+                "acting is": effect.describe_direction(),
+            }
+            for name, effect in report.metrics.items()
+        ]
+    print_result(document, as_json)
+    if "cost" not in report.metrics:
+        typer.echo(
+            f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "
+            "pass a --scenario whose calendar has the tariff and events of these days",
+            err=True,
+        )
+
+
+def _read_scenario_calendar(path: Path) -> tuple[CalendarConfig, Calendar]:
+    config = load_scenario(path).environment.calendar
+    if config is None:
+        raise InputError(f"{path} has no [environment.calendar]")
+    return config, read_calendar(replace(config, weather_file=""))
+
+
+def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], CommittedRollout]) -> None:
+    """`read_rollout` receives the cluster directory."""
+
+    @application.command("report")
+    def report_savings(
+        meter_file: Annotated[
+            Path, typer.Argument(help="CSV with a meter, a start or end, and kWh per row.")
+        ],
+        scenario: Annotated[
+            Path | None, typer.Option(help="Its calendar gives the tariff and events. Default: the job's.")
+        ] = None,
+        time_zone: Annotated[str | None, typer.Option(help="An IANA name. Default: the calendar's.")] = None,
+        format_path: Annotated[
+            Path | None, typer.Option("--format", help="TOML that names the file's columns and unit.")
+        ] = None,
+        until: Annotated[
+            datetime | None, typer.Option(help="Report the last stage before this local time.")
+        ] = None,
+        plot: Annotated[Path | None, typer.Option(help="Writes a PNG, SVG or PDF figure.")] = None,
+        directory: DirectoryOption = DEFAULT_DIRECTORY,
+        as_json: JsonOption = False,
+    ) -> None:
+        """Compare the meters of the devices that act on the policy with those of the control group."""
+        from fleetgrad.reports.rollout.meter_file import MeterFormat, read_meter_file
+        from fleetgrad.reports.rollout.report import compare_arms, select_intervals
+
+        file_format = convert_table(
+            read_toml(format_path) if format_path else {}, MeterFormat, str(format_path)
+        )
+        history, config, calendar = read_rollout(directory)
+        if scenario:
+            config, calendar = _read_scenario_calendar(scenario)
+        if not (zone_name := time_zone or (config and config.time_zone)):
+            raise InputError("the job has no calendar; pass --time-zone, or a --scenario with a calendar")
+        zone = load_time_zone(zone_name)
+        readings = read_meter_file(meter_file, zone_name, file_format)
+        end = readings.starts[-1] + readings.interval_seconds
+        end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
+        experiment = find_experiment(history, readings.names, readings.starts[0], end)
+        intervals = select_intervals(readings, experiment)
+        prices = is_event = None
+        if config and calendar and (hours := find_hour_indexes(config, readings.starts[intervals])):
+            prices = None if calendar.prices is None else calendar.prices[hours]
+            is_event = None if calendar.events is None else calendar.events.is_active[hours]
+        report = compare_arms(readings, experiment, intervals, zone, prices, is_event)
+        _print_report(report, as_json)
+        if plot:
+            from fleetgrad.reports.rollout.plot import plot_rollout_report
+
+            plot_rollout_report(report, plot)

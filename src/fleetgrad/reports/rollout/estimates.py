@@ -1,0 +1,91 @@
+"""Estimates of what the mean meter would read if every device were in one arm, with 95% intervals.
+
+Each arm regresses its readings on the same meters' pre-rollout readings, and predicts at the pre-rollout mean
+of both arms. Randomization makes this valid even if the relation is not linear.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.special import stdtrit
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.reports.statistics import Estimate
+
+_UPPER_PROBABILITY = 0.975
+_PEAK_CANDIDATE_STANDARD_ERRORS = 4
+_RESAMPLE_COUNT = 400
+
+
+@dataclass(frozen=True)
+class ArmMeans:
+    values: FloatArray
+    """Shape (columns,)."""
+    influences: FloatArray
+    """Each meter's leave-one-out contribution to the error (HC3), with shape (meters, columns)."""
+
+    def compute_standard_errors(self) -> FloatArray:
+        errors: FloatArray = np.sqrt(np.einsum("ij,ij->j", self.influences, self.influences))
+        return errors
+
+    def compute_margins(self) -> FloatArray:
+        """Return the half-widths. A variance that a few meters dominate has few degrees of freedom."""
+        squares = np.square(self.influences, dtype=np.float64)
+        variances = squares.sum(axis=0)
+        spreads = np.einsum("ij,ij->j", squares, squares) - variances**2 / len(squares)
+        degrees = np.clip(2 * variances**2 / np.maximum(spreads, 1e-100), 2, len(squares) - 2)
+        margins: FloatArray = stdtrit(degrees, _UPPER_PROBABILITY) * np.sqrt(variances)
+        return margins
+
+    def estimate_columns(self) -> list[Estimate]:
+        pairs = zip(self.values.tolist(), self.compute_margins().tolist(), strict=True)
+        return [Estimate(value, value - margin, value + margin) for value, margin in pairs]
+
+    def estimate_maximum(self) -> Estimate:
+        """Estimate the largest column, without the upward bias of the largest noisy mean.
+
+        The means plus and minus a resampled error are two independent estimates. One selects the column and
+        the other measures it. The limits allow for any near-peak column being the largest.
+        """
+        errors = self.compute_standard_errors()
+        is_candidate = self.values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= self.values.max()
+        candidates = ArmMeans(self.values[is_candidate], self.influences[:, is_candidate])
+        multipliers = np.random.default_rng(0).standard_normal((_RESAMPLE_COUNT, len(self.influences)))
+        noise = multipliers @ candidates.influences
+        values, margins = candidates.values, candidates.compute_margins()
+        selected = (values + noise).argmax(axis=1, keepdims=True)
+        # The noise of a fixed column has mean 0, and cancels most of the resampling error.
+        value = np.take_along_axis(values - noise, selected, axis=1).mean() + noise[:, values.argmax()].mean()
+        overshoot = max(np.quantile(noise.max(axis=1), _UPPER_PROBABILITY), margins[values.argmax()])
+        low, high = float(values.max() - overshoot), float((values + margins).max())
+        return Estimate(float(np.clip(value, low, high)), low, high)
+
+
+def estimate_arm_means(outcomes: FloatArray, covariates: FloatArray, weights: FloatArray) -> ArmMeans:
+    """Fit each column by weighted least squares, and predict at covariate 0.
+
+    `outcomes` and `covariates` have shape (meters, columns), and the covariates of both arms together
+    have mean 0. `weights` are the inverse probabilities of the meters' assignment to this arm.
+    """
+    shares = (weights / weights.sum()).astype(outcomes.dtype)
+    outcome_means, covariate_means = shares @ outcomes, shares @ covariates
+    deviations = covariates - covariate_means
+    variances = shares @ deviations**2
+    # A covariate that is constant within the arm predicts nothing.
+    scaled = deviations / np.where(variances > 1e-8 * covariate_means**2 + 1e-20, variances, np.inf)
+    residuals = outcomes - outcome_means
+    slopes = shares @ (scaled * residuals)
+    residuals -= slopes * deviations
+    leverages = np.minimum(shares[:, None] * (1 + scaled * deviations), 0.99)
+    influences = shares[:, None] * (1 - scaled * covariate_means) * residuals / (1 - leverages)
+    return ArmMeans(outcome_means - slopes * covariate_means, influences)
+
+
+def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
+    """Combine independent intervals, which may be asymmetric, by adding their margins in quadrature."""
+    value = first.value - second.value
+    return Estimate(
+        value,
+        value - float(np.hypot(first.value - first.low, second.high - second.value)),
+        value + float(np.hypot(first.high - first.value, second.value - second.low)),
+    )
