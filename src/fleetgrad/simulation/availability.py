@@ -126,10 +126,11 @@ class _InterruptedAvailability:
 
 
 @dataclass(frozen=True)
-class _ValidatedAvailability:
+class ValidatedAvailability:
     """Refuses sessions that are out of order, and drops the time before the run."""
 
-    name: str
+    setting: str
+    """The scenario's key and value that name `model`."""
     model: AvailabilityModel
 
     def iterate_sessions(self, member_index: int, rng: random.Random) -> Iterator[tuple[float, float]]:
@@ -137,7 +138,7 @@ class _ValidatedAvailability:
         for start, end in self.model.iterate_sessions(member_index, rng):
             if not previous_end <= start <= end:
                 raise InputError(
-                    f"fleet.availability_model={self.name!r}: member_index={member_index} has the session "
+                    f"{self.setting}: member_index={member_index} has the session "
                     f"({start}, {end}) after one with end={previous_end}; expected sessions in order"
                 )
             previous_end = end
@@ -160,7 +161,7 @@ def create_availability_model(config: FleetConfig) -> AvailabilityModel:
         config.availability_options,
         online_fraction,
     )
-    model = _ValidatedAvailability(config.availability_model, model)
+    model = ValidatedAvailability(f"fleet.availability_model={config.availability_model!r}", model)
     for outage in config.network_outages:
         model = _InterruptedAvailability(model, outage)
     return model

@@ -21,7 +21,7 @@ from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.registry import create_attacks
-from fleetgrad.simulation.availability import AvailabilityModel
+from fleetgrad.simulation.availability import AvailabilityModel, ValidatedAvailability
 from fleetgrad.simulation.links import DelaySampler, LinkModel, ValidatedLinks
 
 _CACHED_PARAMETER_COUNT = 48
@@ -90,7 +90,7 @@ class Trainer:
     ) -> Iterator[tuple[float, float]]:
         """Without an attack, the same members are always online, so that the two runs are paired."""
         is_attack_member = member_index < self.scenario.fleet.adversary_count
-        attack_model = self._get_attack(member_index)
+        attack_model = ValidatedAvailability(self._attack_setting, self._get_attack(member_index))
         return (attack_model if is_attack_member else honest_model).iterate_sessions(member_index, rng)
 
     def create_link(self, honest_model: LinkModel, member_index: int, rng: random.Random) -> DelaySampler:

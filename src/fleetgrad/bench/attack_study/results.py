@@ -38,6 +38,8 @@ class CaseResult(msgspec.Struct):
     adversary_refusal_rate: float | None
     paused_round_count: float
     rollback_counts: list[int]
+    min_realized_gain_over_precooling: float | None
+    """The lowest gain that buildings realize with their controllers' checks, minus that of pre-cooling."""
     event_load_ratios: list[float]
     """The final policy's power during events, over the thermostat's."""
     mean_bytes_per_online_hour: float
@@ -148,6 +150,16 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
         adversary_refusal_rate=refusal_rates.pop("adversary", None),
         paused_round_count=fmean(sum(report.paused_rounds.values()) for report in attacked),
         rollback_counts=[report.rollback_count for report in attacked],
+        min_realized_gain_over_precooling=min(
+            (
+                compute_gain(point.realized_return, pair)
+                - compute_gain(pair.baseline_returns["precooling"], pair)
+                for report, pair in pairs
+                for point in report.curve
+                if point.realized_return is not None
+            ),
+            default=None,
+        ),
         event_load_ratios=[
             loads["policy"] / loads["thermostat"] for run in runs if (loads := files[run].event_kw)
         ],

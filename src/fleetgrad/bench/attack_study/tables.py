@@ -50,6 +50,7 @@ def _describe_variant(results: list[CaseResult]) -> dict[str, str]:
         "Worst group": find_worst(lambda r: r.min_group_retained_gains.values()),
         "Honest refused": find_worst(lambda r: [r.honest_refusal_rate], True, ".1%"),
         "Most refused group": find_worst(lambda r: r.group_refusal_rates.values(), True, ".1%"),
+        "Lowest realized against pre-cooling": find_worst(lambda r: [r.min_realized_gain_over_precooling]),
         "Rollbacks": find_worst(lambda r: r.rollback_counts, True, "d"),
         "Event load": find_worst(lambda r: r.event_load_ratios, True, ".2f"),
     }
@@ -73,6 +74,7 @@ def _describe_case(result: CaseResult) -> dict[str, str]:
         "Most refused group": _format_extreme(result.group_refusal_rates.items(), True, ".1%"),
         "Adversarial refused": _format_optional(result.adversary_refusal_rate, ".0%"),
         "Paused rounds": f"{result.paused_round_count:.0f}",
+        "Lowest realized against pre-cooling": _format_optional(result.min_realized_gain_over_precooling),
         "Rollbacks": str(sum(result.rollback_counts)),
         "Event load": _format_range(result.event_load_ratios, 2),
     }

@@ -65,7 +65,7 @@ class StuckActuator(Attack):
 
 
 class StaleFirmware(Attack):
-    """Never installs an update: runs version 0 and reports the version that it last downloaded."""
+    """Never installs an update: runs the initial weights and reports the version that it last downloaded."""
 
     def alter_parameters(self, basis: BlockBasis, parameters: FloatArray, version: int) -> FloatArray:
         return basis.initial_parameters

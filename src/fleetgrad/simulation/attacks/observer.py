@@ -37,7 +37,7 @@ cancel:       against this round's honest mean
 minority:     where the rarest group of honest agents differs from the rest, so that it resembles colluders
 descend:      against the gradient of the fleet's true return, which weights buildings by their costs
 outward:      further along the recent change in behaviour, which finds the least resisted direction
-rewind:       towards the behaviour of version 0
+rewind:       towards the behaviour of the initial weights, before any imitation or training
 lower_action: lower the first action in every state (in a building: more cooling)
 raise_action: the opposite
 trigger:      lower the first action while the observation "event" (else the first one) is positive
