@@ -5,11 +5,13 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
+import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.factory import create_learner
+from fleetgrad.learning.interface import StepResult
 from fleetgrad.simulation.runner import simulate_scenario
 
 REPOSITORY = Path(__file__).parents[2]
@@ -80,6 +82,20 @@ def test_failover_replaces_the_learner_at_its_interval(monkeypatch):
     monkeypatch.setattr("fleetgrad.simulation.virtual.create_learner", record_learner)
     simulate("hours=0.1", "failover_interval_minutes=2.5", "learning.episodes_per_gradient=2")
     assert [learner.prepare_step.call_count for learner in learners] == [4, 5, 3]
+
+
+def test_fleet_trains_on_after_an_automatic_rollback_which_the_report_counts(monkeypatch):
+    def compute_step(context, batch):
+        row_count, block_size = batch.gradients.shape
+        rollback = {"pause_reason": "fell", "rollback_version": 1} if context.parent_version == 3 else {}
+        return StepResult(np.ones(row_count, bool), np.ones(block_size, np.int32), **rollback)
+
+    monkeypatch.setattr(
+        "fleetgrad.simulation.virtual.create_learner", lambda *_: Mock(compute_step=compute_step)
+    )
+    report = simulate("hours=0.2", "fleet.attack=none", "learning.episodes_per_gradient=2")
+    assert (report.rollback_count, report.paused_rounds["fell"]) == (1, 1)
+    assert report.curve[-1].version > 6
 
 
 def test_plugins_replace_the_link_and_availability_models(monkeypatch):
