@@ -66,3 +66,6 @@ submission without the current digest as one without gradients, so its `STALE` o
 Extra fields on an existing entry kind would be skipped by a 0.4.0 replica, whose stored state would then contradict the log after its upgrade.
 New kinds stop it instead, so they are appended only when no replica reports an earlier release. The leader commits its own files, because those
 are the ones that trained.
+
+The first implementation took an unset `action_std` from the task, as at creation. When the building task's default fell from 0.15 to 0.07, the
+migration changed the job, and made every gradient of 0.4.0 firmware stale. An unset value now means the provisioned one.

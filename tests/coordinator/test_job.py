@@ -111,6 +111,14 @@ def test_reward_and_exploration_change_the_device_settings_but_not_the_fingerpri
     assert (archive.state.version, archive.state.requires_device_settings) == (2, False)
 
 
+def test_new_default_exploration_of_a_task_does_not_change_the_job(monkeypatch):
+    archive = create_archive(JOB)
+    monkeypatch.setattr(type(load_committed_job(archive).task), "action_std", 0.9)
+    update_job(archive, JOB)
+    assert not archive.state.requires_device_settings
+    assert load_committed_job(archive).basis.spec == archive.state.spec
+
+
 def test_change_of_the_learner_alone_keeps_the_gradients():
     archive = create_archive(JOB)
     update_job(archive, replace(JOB, environment=replace(JOB.environment, simulator=SimulatorConfig(0.5))))

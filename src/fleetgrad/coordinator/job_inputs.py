@@ -123,11 +123,6 @@ def _read_task(config: EnvironmentConfig) -> tuple[Calendar | None, Task]:
     return calendar, create_task(config, calendar)
 
 
-def _restore_basis(spec: PolicySpec, inputs: JobInputs, action_std: float) -> BlockBasis:
-    parameters = np.frombuffer(inputs.initial_parameters, "<f4") if inputs.initial_parameters else None
-    return BlockBasis(dataclasses.replace(spec, action_std=action_std), parameters)
-
-
 def _check_dimensions(config: JobConfig, task: Task, spec: PolicySpec) -> None:
     actual = (len(task.observation_names), task.action_size, task.action_kind)
     expected = (spec.observation_size, spec.action_size, spec.action_kind)
@@ -169,14 +164,16 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
                 f"{basis.spec.initial_weights_digest!r}, expected {spec.initial_weights_digest!r}"
             )
     else:
-        action_std = create_basis(replace(config.policy, initial_weights=""), task).spec.action_std
-        basis = _restore_basis(spec, current.inputs, action_std)
-    return _capture_inputs(config, calendar, task, basis)
+        basis = load_basis(current.inputs, spec)
+    # The default is the provisioned value, since a task's own default can change with its code.
+    spec = dataclasses.replace(spec, action_std=config.policy.action_std or spec.action_std)
+    return _capture_inputs(config, calendar, task, BlockBasis(spec, basis.initial_parameters))
 
 
 def load_basis(inputs: JobInputs, spec: PolicySpec) -> BlockBasis:
     """Needs neither an input file nor the environment's code."""
-    return _restore_basis(spec, inputs, inputs.action_std)
+    parameters = np.frombuffer(inputs.initial_parameters, "<f4") if inputs.initial_parameters else None
+    return BlockBasis(dataclasses.replace(spec, action_std=inputs.action_std), parameters)
 
 
 def load_job(job: Job, spec: PolicySpec) -> LoadedJob:

@@ -45,7 +45,8 @@ def _check_no_real_devices(client: AdminClient) -> None:
 def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
     """Combine the scenario's fleet and environment with the cluster's learning and coordinator settings."""
     job, spec = client.get_job()
-    trainer = Trainer(replace(scenario, learning=job.learning, coordinator=job.coordinator))
+    policy = replace(scenario.policy, action_std=spec.action_std)  # replies bring the current value
+    trainer = Trainer(replace(scenario, policy=policy, learning=job.learning, coordinator=job.coordinator))
     advice = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
     if trainer.basis.spec != spec:
         raise InputError(
