@@ -1,6 +1,9 @@
+from datetime import UTC, datetime, timedelta
+
 import pytest
 from msgspec.structs import replace
 
+from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import Fetch
 from fleetgrad.server.admin.rollout import read_device_arms
@@ -34,3 +37,23 @@ def test_commands_replies_and_history_agree_on_each_arm(tmp_path):
     assert acting_names == {name for name in arms if arms[name].changes[-1].may_act}
     assert [change[2:] for change in arms["device-0"].changes] == [(0.05, ""), (0.5, ""), (1.0, "site=a")]
     assert [name for name in arms if arms[name].revocation_unix_time] == ["device-1"]
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_report_uses_the_committed_arms_and_tariff(tmp_path):
+    directory, tariff_path, meter_path = (tmp_path / name for name in ("cluster", "tariff.csv", "meters.csv"))
+    day = datetime.now(UTC).date() + timedelta(days=2)
+    tariff_path.write_text("start,price\n00:00,0.25")
+    calendar = CalendarConfig("UTC", day, day + timedelta(days=4), tariff_file=str(tariff_path))
+    with LocalCluster(directory, replace(JOB, environment=EnvironmentConfig(calendar=calendar))):
+        tariff_path.unlink()
+        admin, names = AdminClient(directory), [f"device-{index}" for index in range(100)]
+        admin.enrol_devices(WireDevice(admin, name).device for name in names)
+        run_command(directory, "rollout", "set", 0.5)
+        acting = {row["name"] for row in run_command(directory, "rollout", "devices")}
+        rows = [f"{name},{day} {hour}:00,{2 - (name in acting)}" for name in names for hour in range(24)]
+        meter_path.write_text("\n".join(["meter,start,kwh", *rows]))
+        report = run_command(directory, "rollout", "report", meter_path)
+    assert report["acting_count"] == len(acting)
+    assert report["metrics"]["cost"]["difference"]["value"] == pytest.approx(-24 * 0.25, rel=1e-4)

@@ -1,16 +1,21 @@
 """`fleetgrad rollout`: choose which devices act on the policy."""
 
 from collections import Counter
+from pathlib import Path
 from typing import Annotated, Any
 
+import safetensors.numpy
 import typer
 
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_assignments
 from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
 from fleetgrad.coordinator.entries import LabelShare
 from fleetgrad.coordinator.rollout import find_share, format_labels, may_device_act
+from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server.admin.rollout import read_device_arms
 from fleetgrad.server.admin_client import AdminClient
 
 application = create_application("Choose which devices act on the policy, and measure the savings.")
@@ -77,3 +82,18 @@ def list_device_arms(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: Js
         if not device.is_revoked and may_device_act(rollout, compute_agent_id(device.name), device.labels)
     ]
     print_result(rows, as_json)
+
+
+def _read_rollout(directory: Path) -> CommittedRollout:
+    """Revoked devices are left out, because later stages do not reach them."""
+    client = AdminClient(directory)
+    job, devices = client.read_job(), read_device_arms(client)
+    calendar = job.inputs and job.inputs.calendar
+    return CommittedRollout(
+        {name: arms.changes for name, arms in devices.items() if arms.revocation_unix_time is None},
+        job.config.environment.calendar,
+        Calendar.from_arrays(safetensors.numpy.load(calendar)) if calendar else None,
+    )
+
+
+add_report_command(application, _read_rollout)
