@@ -111,7 +111,7 @@ class World:
     def commit_entry(self, body):
         self.archive.append_entries([create_entry(self.archive.state, body, self.now)])
         for gateway in self.gateways:
-            gateway.advance(self.now)
+            gateway.follow_log(self.now)
 
     def commit_round(self):
         state = self.archive.state
@@ -138,11 +138,11 @@ class World:
         if replica_index in self.dead_replicas:
             return
         gateway = self.gateways[replica_index]
-        gateway.receive(datagram, host, send, self.now)
+        gateway.receive_datagram(datagram, host, send, self.now)
         if self.refusal_reason:
-            gateway.refuse(gateway.take_unconfirmed(), self.refusal_reason)
+            gateway.refuse_exchanges(gateway.take_unconfirmed(), self.refusal_reason)
         else:
-            gateway.answer(gateway.take_unconfirmed(), self.now)
+            gateway.answer_exchanges(gateway.take_unconfirmed(), self.now)
 
     def _open_round(self):
         close_time = self.now + self.config.round_seconds

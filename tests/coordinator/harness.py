@@ -65,7 +65,7 @@ class Coordinator:
     def commit(self, body):
         self.archive.append_entries([create_entry(self.state, body, self.now)])
         for gateway in self.gateways:
-            gateway.advance(self.now)
+            gateway.follow_log(self.now)
         return body
 
     def list_candidates(self):
@@ -85,8 +85,8 @@ class Coordinator:
     def exchange(self, datagram, gateway_index=0, host="host", has_connection=False):
         """Return a list that receives the reply datagrams, now or when a waiting request is answered."""
         replies, gateway = [], self.gateways[gateway_index]
-        gateway.receive(datagram, host, replies.extend, self.now, has_connection)
-        gateway.answer(gateway.take_unconfirmed(), self.now)
+        gateway.receive_datagram(datagram, host, replies.extend, self.now, has_connection)
+        gateway.answer_exchanges(gateway.take_unconfirmed(), self.now)
         return replies
 
 

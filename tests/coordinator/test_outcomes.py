@@ -168,11 +168,11 @@ def test_request_that_awaits_confirmation_sees_a_later_key_rotation_or_revocatio
     gateway, (rotated, revoked) = coordinator.gateways[0], coordinator.clients[:2]
     replies = {client: [] for client in (rotated, revoked)}
     for client, datagrams in replies.items():
-        gateway.receive(
+        gateway.receive_datagram(
             client.seal(client.encode(submission=client.create_submission())), "", datagrams.extend, 0
         )
     coordinator.commit(Enrolment([Client(coordinator, "device-0", key_seed="new").device, revoked.device]))
     coordinator.commit(Revocation([revoked.agent_index]))
-    gateway.answer(gateway.take_unconfirmed(), 0)
+    gateway.answer_exchanges(gateway.take_unconfirmed(), 0)
     assert replies[rotated] == []
     assert revoked.open(replies[revoked])[0].outcomes[0].code == OutcomeCode.REVOKED

@@ -44,7 +44,9 @@ def refuse_and_apply(monkeypatch):
 
 def read_without_confirmation(monkeypatch):
     """Answer from the local archive when there is no majority."""
-    monkeypatch.setattr(Gateway, "refuse", lambda gateway, batch, _: gateway.answer(batch, 0.0))
+    monkeypatch.setattr(
+        Gateway, "refuse_exchanges", lambda gateway, batch, _: gateway.answer_exchanges(batch, 0.0)
+    )
 
 
 def apply_twice(monkeypatch):
@@ -60,11 +62,11 @@ def check_lag_only_on_arrival(monkeypatch):
     """The gateway holds only fresh submissions, and the round trusts it."""
     accept_submission, select_candidates = Gateway._accept_submission, rounds.select_candidates
 
-    def accept_if_fresh(gateway, session, submission, digest):
+    def accept_if_fresh(gateway, session, submission, *arguments):
         is_decided = gateway._committed.find_decision(session.agent_index, submission.sequence)
         if submission.base_version < gateway._committed.state.min_base_version and not is_decided:
             return Outcome(submission.sequence, OutcomeCode.STALE)
-        return accept_submission(gateway, session, submission, digest)
+        return accept_submission(gateway, session, submission, *arguments)
 
     def select_at_any_lag(archive, candidates):
         state = archive.state

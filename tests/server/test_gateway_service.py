@@ -120,7 +120,7 @@ def test_archive_behind_the_confirmed_head_refuses_instead_of_serving_an_old_ver
 
 
 def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
-    answer = Gateway.answer
+    answer = Gateway.answer_exchanges
 
     def answer_with_defect(gateway, batch, now):
         if batch[0].request.recovers_sequence:
@@ -135,7 +135,7 @@ def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
             await await_condition(lambda: replies)
         assert (failed_replies, replies[0].part.target_version) == ([], 0)
 
-    monkeypatch.setattr(Gateway, "answer", answer_with_defect)
+    monkeypatch.setattr(Gateway, "answer_exchanges", answer_with_defect)
     asyncio.run(run_test())
 
 
@@ -189,7 +189,7 @@ def test_unknown_agent_ids_are_dropped_with_one_query_per_batch(worker):
     assert [len(call.args[1]) for call in find_agents.call_args_list] == [64] * 10 + [1, 1]
 
 
-@pytest.mark.parametrize("method_name", ["receive", "answer"])
+@pytest.mark.parametrize("method_name", ["receive_datagram", "answer_exchanges"])
 def test_other_tasks_run_between_slow_admissions_and_answers(worker, monkeypatch, method_name):
     method, events = getattr(Gateway, method_name), []
 
@@ -207,13 +207,13 @@ def test_other_tasks_run_between_slow_admissions_and_answers(worker, monkeypatch
             await await_condition(lambda: len(events) == 2 * len(worker.coordinator.clients))
         assert events == ["request", "other task"] * len(worker.coordinator.clients)
 
-    receive = worker.service.admission.receive_datagram if method_name == "receive" else None
+    receive = worker.service.admission.receive_datagram if method_name == "receive_datagram" else None
     monkeypatch.setattr(Gateway, method_name, call_slowly)
     asyncio.run(run_test())
 
 
 def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeypatch):
-    answer, events = Gateway.answer, []
+    answer, events = Gateway.answer_exchanges, []
 
     def answer_slowly(*arguments):
         events.append("acknowledgement")
@@ -230,7 +230,7 @@ def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeyp
         async with worker.run_service(), run_in_background(worker.confirm_heads()):
             await await_condition(lambda: worker.replies)
             worker.coordinator.close_round()
-            monkeypatch.setattr(Gateway, "answer", answer_slowly)
+            monkeypatch.setattr(Gateway, "answer_exchanges", answer_slowly)
             await await_condition(lambda: len(events) == 2 * len(clients))
         assert events == ["acknowledgement", "other task"] * len(clients)
         assert len(worker.replies) == 1 + len(clients)

@@ -59,8 +59,8 @@ class RecordedFleet:
                 self.shard.send_to_member(member, datagram, now)
 
         self.arrivals.append((member.index, now, self.archive.state.version, len(transmission.datagram)))
-        self.gateway.receive(transmission.datagram, member.host, send, now)
-        self.gateway.answer(self.gateway.take_unconfirmed(), now)
+        self.gateway.receive_datagram(transmission.datagram, member.host, send, now)
+        self.gateway.answer_exchanges(self.gateway.take_unconfirmed(), now)
 
     def submit_due_jobs(self, close_time):
         self.pending_jobs += self.shard.take_jobs()
@@ -77,7 +77,7 @@ class RecordedFleet:
     def run_rounds(self, lookahead_rounds):
         for closed_count in range(1, ROUND_COUNT + 1):
             self.gateway.round_close_time = close_time = closed_count * ROUND_SECONDS
-            self.gateway.advance(close_time - ROUND_SECONDS)
+            self.gateway.follow_log(close_time - ROUND_SECONDS)
             self.shard.run_until(close_time)
             self.shard.run_ahead(min(closed_count + lookahead_rounds, ROUND_COUNT) * ROUND_SECONDS)
             while self.submit_due_jobs(close_time):

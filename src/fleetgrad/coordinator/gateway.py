@@ -2,9 +2,9 @@
 
 The caller owns sockets and time. It repeats:
 
-1. `receive` each datagram;
+1. `receive_datagram` for each arrival;
 2. `take_unconfirmed`, and only then confirm the head of the log with a majority;
-3. bring the archive up to that head, `advance`, and `answer` the batch; or else `refuse` it.
+3. bring the archive up to that head, then `follow_log` and `answer_exchanges`; or else `refuse_exchanges`.
 
 Step 2 is what makes a served version the latest committed one. Times are in fleet seconds.
 """
@@ -84,13 +84,13 @@ class Gateway:
         self._responder = Responder(committed, server_private_key, self.counters)
 
     def has_session(self, agent_id: int) -> bool:
-        """Return False if `receive` would have to look up the agent and derive its keys."""
+        """Return False if `receive_datagram` would have to look up the agent and derive its keys."""
         return agent_id in self._sessions
 
     def list_sessions(self) -> Iterable[Session]:
         return self._sessions.list_sessions()
 
-    def receive(
+    def receive_datagram(
         self, datagram: bytes, host: str, send: Send, now: float, has_connection: bool = False
     ) -> None:
         """Admit one datagram from `host`. `has_connection` says that the transport validated the address."""
@@ -145,7 +145,7 @@ class Gateway:
         waiting, self._waiting = self._waiting, {}
         return [exchange for _, exchange in waiting.values()]
 
-    def refuse(self, batch: list[Exchange], reason: RefusalReason) -> None:
+    def refuse_exchanges(self, batch: list[Exchange], reason: RefusalReason) -> None:
         for exchange in batch:
             self._responder.refuse_exchange(exchange, reason)
 
@@ -154,15 +154,15 @@ class Gateway:
         fetch = exchange.request.fetch
         return fetch is None or self._updates.is_routine(fetch)
 
-    def answer(self, batch: list[Exchange], now: float) -> None:
+    def answer_exchanges(self, batch: list[Exchange], now: float) -> None:
         for exchange in batch:
-            self._answer(exchange, now)
+            self._answer_exchange(exchange, now)
 
-    def advance(self, now: float) -> None:
-        self.answer(self.apply_entries(), now)
+    def follow_log(self, now: float) -> None:
+        self.answer_exchanges(self.apply_entries(), now)
 
     def apply_entries(self) -> list[Exchange]:
-        """React to the entries since the last call. Return the waiting exchanges that are due an `answer`."""
+        """React to the entries since the last call. Return the waiting exchanges that are now due."""
         state = self._committed.state
         if state.head_index == self._applied_index:
             return []
@@ -191,7 +191,7 @@ class Gateway:
         """Return the pending submissions of the agents that have a slot in `span`. They stay pending."""
         return self.pending.list_candidates(lambda index: self._slots.has_slot(index, span), block_index)
 
-    def _answer(self, exchange: Exchange, now: float) -> None:
+    def _answer_exchange(self, exchange: Exchange, now: float) -> None:
         # The device may have been given a new key, or revoked, while the request waited.
         session = self._sessions.get_session(exchange.session.agent_id)
         if session.keys.request_key != exchange.session.keys.request_key:

@@ -83,7 +83,7 @@ class VirtualWorker:
         self._close_time = close_time
         gateway = self._get_gateway(open_time)
         self._gateways = {bisect_right(self._total_outage_times, open_time): gateway}
-        gateway.advance(open_time)
+        gateway.follow_log(open_time)
         for shard in self._shards:
             shard.run_until(close_time)
             shard.run_ahead(lookahead_time)
@@ -127,11 +127,11 @@ class VirtualWorker:
         if transmission.replica_index in failed_replicas:
             return
         gateway = self._get_gateway(now)
-        gateway.receive(transmission.datagram, member.host, send, now)
+        gateway.receive_datagram(transmission.datagram, member.host, send, now)
         if has_quorum(failed_replicas):
-            gateway.answer(gateway.take_unconfirmed(), now)
+            gateway.answer_exchanges(gateway.take_unconfirmed(), now)
         else:
-            gateway.refuse(gateway.take_unconfirmed(), RefusalReason.NO_QUORUM)
+            gateway.refuse_exchanges(gateway.take_unconfirmed(), RefusalReason.NO_QUORUM)
 
     def _get_gateway(self, now: float) -> Gateway:
         outage_count = bisect_right(self._total_outage_times, now)

@@ -13,8 +13,8 @@ from fleetgrad.coordinator.gateway import Exchange
 from fleetgrad.coordinator.sessions import Session
 
 _DEVICE_SHARE = 1e-4
-"""The share of the worker's time that one device can use without getting into debt."""
-_MAX_DEBT_SECONDS = 0.01 / _DEVICE_SHARE
+"""The share of the worker's time that one device can use without being queued."""
+_MAX_CLOCK_LEAD_SECONDS = 0.01 / _DEVICE_SHARE
 _NOMINAL_CPU_SECONDS = 0.002
 """Charged for entering the queue, so that a burst loses priority before any of it is answered.
 
@@ -30,8 +30,8 @@ def charge_immediate_answer(session: Session, cpu_seconds: float, now: float) ->
     charge_device(session, min(cpu_seconds, _NOMINAL_CPU_SECONDS), now)
 
 
-def is_in_debt(session: Session, now: float) -> bool:
-    return session.virtual_time > now + _MAX_DEBT_SECONDS
+def has_exceeded_share(session: Session, now: float) -> bool:
+    return session.virtual_time > now + _MAX_CLOCK_LEAD_SECONDS
 
 
 class FairQueue:
@@ -52,7 +52,7 @@ class FairQueue:
         heapq.heappush(self._heap, (exchange.session.virtual_time, number))
 
     def take_next(self) -> Exchange:
-        """Return the exchange of the device that had the least debt on arrival. Requires a nonempty queue."""
+        """Return the exchange whose device had the earliest clock on arrival. Requires a nonempty queue."""
         while (item := self._exchanges.pop(heapq.heappop(self._heap)[1], None)) is None:
             pass
         return item[1]

@@ -15,7 +15,12 @@ from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.server.cluster.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.admission import AdmissionQueue
-from fleetgrad.server.gateway.fair_queue import FairQueue, charge_device, charge_immediate_answer, is_in_debt
+from fleetgrad.server.gateway.fair_queue import (
+    FairQueue,
+    charge_device,
+    charge_immediate_answer,
+    has_exceeded_share,
+)
 from fleetgrad.server.gateway.peer_api import (
     CANDIDATES_PATH,
     FAULTS_PATH,
@@ -72,9 +77,9 @@ class GatewayService:
         self._due_batches.put_nowait(self._gateway.apply_entries())
 
     def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
-        self._gateway.receive(datagram, host, send, self._get_fleet_time(), has_connection)
+        self._gateway.receive_datagram(datagram, host, send, self._get_fleet_time(), has_connection)
         if self._refusal_reason is not None:
-            self._gateway.refuse(self._gateway.take_unconfirmed(), self._refusal_reason)
+            self._gateway.refuse_exchanges(self._gateway.take_unconfirmed(), self._refusal_reason)
         else:
             self._has_requests.set()
 
@@ -117,11 +122,11 @@ class GatewayService:
         self._refusal_reason, self._is_confirmed = reason, reason is None
         if reason is not None:
             batch += self._gateway.take_unconfirmed() + self._gateway.take_waiting()
-            self._gateway.refuse(batch + self._queue.take_expired(math.inf), reason)
+            self._gateway.refuse_exchanges(batch + self._queue.take_expired(math.inf), reason)
             return
         async for exchange in iterate_in_slices(batch):
             now = self._get_fleet_time()
-            if self._gateway.is_routine(exchange) and not is_in_debt(exchange.session, now):
+            if self._gateway.is_routine(exchange) and not has_exceeded_share(exchange.session, now):
                 charge_immediate_answer(exchange.session, self._answer_exchange(exchange), now)
             else:
                 self._queue.add_exchange(exchange, now)
@@ -132,7 +137,7 @@ class GatewayService:
             await self._has_queued_exchanges.wait()
             now, slice_seconds = self._get_fleet_time(), 0.0
             expired = self._queue.take_expired(now - MAX_QUEUE_SECONDS * self._time_scale)
-            self._gateway.refuse(expired, RefusalReason.OVERLOADED)
+            self._gateway.refuse_exchanges(expired, RefusalReason.OVERLOADED)
             while self._queue and slice_seconds < SLICE_SECONDS:
                 exchange = self._queue.take_next()
                 cpu_seconds = self._answer_exchange(exchange)
@@ -155,7 +160,7 @@ class GatewayService:
         """Return the seconds that the answer took."""
         start_time = time.monotonic()
         try:
-            self._gateway.answer([exchange], start_time * self._time_scale)
+            self._gateway.answer_exchanges([exchange], start_time * self._time_scale)
         except sqlite3.DatabaseError:
             raise
         except Exception:  # a defect must not end the worker and discard all pending submissions

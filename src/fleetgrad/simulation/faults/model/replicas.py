@@ -82,7 +82,7 @@ class ModelReplica:
     def receive_datagram(self, host: str, send: Send, datagram: bytes) -> None:
         if not self.is_running:
             return
-        self._gateway.receive(datagram, host, send, self._world.now)
+        self._gateway.receive_datagram(datagram, host, send, self._world.now)
         if batch := self._gateway.take_unconfirmed():
             self._world.call_soon(partial(self._confirm_head, self._gateway, batch))
 
@@ -90,7 +90,7 @@ class ModelReplica:
         if self.has_quorum:
             self._world.call_soon(partial(self._answer_batch, gateway, batch, len(self._log)))
         elif gateway is self._gateway:
-            gateway.refuse(batch + gateway.take_waiting(), RefusalReason.NO_QUORUM)
+            gateway.refuse_exchanges(batch + gateway.take_waiting(), RefusalReason.NO_QUORUM)
 
     def _answer_batch(self, gateway: Gateway, batch: list[Exchange], head_index: int) -> None:
         if gateway is not self._gateway:
@@ -99,11 +99,11 @@ class ModelReplica:
         if self._reader.state.head_index < head_index:
             self._reader.state = self.archive.state
         gateway.round_close_time = math.ceil(self._world.now / ROUND_SECONDS) * ROUND_SECONDS
-        gateway.advance(self._world.now)
+        gateway.follow_log(self._world.now)
         if self._reader.state.head_index < head_index:
-            gateway.refuse(batch, RefusalReason.CATCHING_UP)
+            gateway.refuse_exchanges(batch, RefusalReason.CATCHING_UP)
         else:
-            gateway.answer(batch, self._world.now)
+            gateway.answer_exchanges(batch, self._world.now)
 
     def start_round_close(self, replicas: "list[ModelReplica]") -> None:
         """Act as the learner, whether or not another replica does so too."""
