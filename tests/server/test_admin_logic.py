@@ -10,6 +10,7 @@ from fleetgrad.coordinator.entries import (
     Device,
     Enrolment,
     OperatorPause,
+    Quarantine,
     Revocation,
     decode_entry,
     encode_entry,
@@ -139,6 +140,10 @@ def test_statistics_count_each_round_once_by_label_and_omit_per_device_labels(co
     coordinator.commit(Revocation([1]))
     snapshot = statistics.update_snapshot(coordinator.archive)
     assert (snapshot.labels[0].device_count, snapshot.labels[0].outcome_counts["filtered"]) == (5, 1)
+    coordinator.commit(Quarantine([2], False, 0, ""))
+    snapshot = statistics.update_snapshot(coordinator.archive)
+    assert snapshot.rounds[-1].outcome_counts == {"applied": 10, "filtered": 1, "quarantined": 1}
+    assert snapshot.labels[0].outcome_counts.get("filtered") is None
     assert snapshot.outcome_totals == {"applied": 13, "filtered": 2}
 
 

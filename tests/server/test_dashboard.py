@@ -72,15 +72,9 @@ expect.set_options(timeout=60_000)
 
 
 def create_suspects(*names, suspect_count=0):
-    fields = {"score": 9.5, "is_suspect": True, "evidence": "It opposes the fleet.", "is_quarantined": False}
-    return {
-        "agents": [{"name": name, "submission_count": 9, "refused_count": 4, **fields} for name in names],
-        "suspect_count": suspect_count or len(names),
-        "silent": [{"name": "cellar"}],
-        "silent_count": 12,
-        "sensor_faults": [],
-        "sensor_fault_count": 0,
-    }
+    agents = [documents.Suspect(name, 9.5, True, "It opposes the fleet.", 9, 4, False, {}) for name in names]
+    silent = [documents.SilentDevice("cellar", None)]
+    return documents.Suspects(240, suspect_count or len(names), 0, 12, agents, [], silent)
 
 
 @contextlib.contextmanager
@@ -294,6 +288,7 @@ def test_page_follows_a_real_cluster_through_a_rollback_and_an_outage(page, tmp_
             page.goto(json.loads(process.stdout.readline())["url"])
             AdminClient(cluster.layout.directory).roll_back_policy(0, reason="complaints")
             expect(page.locator("#versions")).to_contain_text("complaints")
+            expect(page.locator("#suspects")).to_contain_text("No device has significant evidence")
             cluster.kill_replicas("replica-0")
             expect(page.locator("#state")).to_contain_text("PausedDegraded")
             expect(page.locator("#replicas td").first).to_have_text("replica-0does not answer")

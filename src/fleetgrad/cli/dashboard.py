@@ -11,6 +11,8 @@ from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
 from fleetgrad.server.admin_client import AdminClient
 
+_MAX_SUSPECT_COUNT = 20
+
 application = create_application()
 
 
@@ -21,7 +23,9 @@ def serve_dashboard(
     as_json: JsonOption = False,
 ) -> None:
     """Print a private URL, and serve the dashboard there until interrupted."""
-    with DashboardProxy({"data": AdminClient(directory).get_dashboard}, port) as proxy:
+    client = AdminClient(directory, timeout_seconds=0)  # The page repeats its requests.
+    queries = {"data": client.get_dashboard, "suspects": lambda: client.list_suspects(_MAX_SUSPECT_COUNT)}
+    with DashboardProxy(queries, port) as proxy:
         print_result({"url": proxy.url}, as_json)
         sys.stdout.flush()
         with contextlib.suppress(KeyboardInterrupt):

@@ -6,7 +6,7 @@ from itertools import takewhile
 from fleetgrad.coordinator.commit import AUTOMATIC_ROLLBACK_PREFIX
 from fleetgrad.coordinator.entries import Enrolment, Entry, Rollback
 from fleetgrad.server.admin.documents import TrainingEvent
-from fleetgrad.server.admin.log_queries import _describe_entry, _is_audited
+from fleetgrad.server.admin.log_queries import describe_entry, is_audited
 from fleetgrad.storage.archive import Archive
 
 MAX_EVENTS_PER_ACTION = 10
@@ -14,7 +14,7 @@ MAX_EVENTS_PER_ACTION = 10
 
 
 def _create_event(archive: Archive, entry: Entry) -> TrainingEvent:
-    description, body = _describe_entry(archive, entry), entry.body
+    description, body = describe_entry(archive, entry), entry.body
     return TrainingEvent(
         index=entry.index,
         unix_time=entry.unix_time,
@@ -38,7 +38,7 @@ class EventHistory:
         new_events = [
             _create_event(archive, entry)
             for entry in entries
-            if _is_audited(entry.body) and not isinstance(entry.body, Enrolment)
+            if is_audited(entry.body) and not isinstance(entry.body, Enrolment)
         ]
         counts, events = Counter[tuple[str, bool]](), []
         for event in new_events + self._events:

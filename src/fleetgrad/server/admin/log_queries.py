@@ -129,14 +129,14 @@ def _describe_devices(device_count: int, first_names: list[str]) -> str:
     return ", ".join(first_names) + remainder
 
 
-def _is_audited(body: entries.EntryBody) -> bool:
+def is_audited(body: entries.EntryBody) -> bool:
     """The upload of a job, and a replica's migration of one, are no decision of an administrator."""
     return not (
         isinstance(body, entries.JobPart) or (isinstance(body, entries.JobUpdate) and body.is_migration)
     )
 
 
-def _describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
+def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
     match entry.body:
         case entries.Enrolment(devices=devices):
             names = [device.name for device in devices[:_NAMES_PER_DESCRIPTION]]
@@ -188,6 +188,6 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
             admin_entries = (
                 e
                 for e in archive.entries.iterate_admin_entries()
-                if e.index <= max_index and _is_audited(e.body)
+                if e.index <= max_index and is_audited(e.body)
             )
-            return [_describe_entry(archive, entry) for entry in islice(admin_entries, query.max_count)]
+            return [describe_entry(archive, entry) for entry in islice(admin_entries, query.max_count)]

@@ -12,7 +12,7 @@ from fleetgrad.server.admin.status import get_pause_reason
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
 
-OUTCOMES = ("applied", "filtered", "stale", "superseded")
+OUTCOMES = ("applied", "filtered", "stale", "superseded", "quarantined")
 
 Samples = Iterable[tuple[Iterable[str], float]]
 

@@ -43,7 +43,8 @@ class RoundStatistics:
         self._device_counts: dict[Label, int] = {}
         self._census_entry_count = -1
         self._next_census_time = 0.0
-        self._revoked_count = 0
+        self._exclusions = (0, 0)
+        """(revoked_count, quarantine_index) when `_recent` was summarized."""
         self._counted_round_count = 0
 
     def _update_census(self, archive: Archive) -> None:
@@ -70,6 +71,11 @@ class RoundStatistics:
         table = decode_manifest_table(body.manifest)
         outcome_counts: dict[str, int] = {}
         label_outcomes: LabelOutcomes = Counter()
+        # An operator's decision is no sign of an attack.
+        is_quarantined = np.isin(table["agent_index"], list(archive.list_quarantined()))
+        is_quarantined &= table["code"] == OutcomeCode.FILTERED
+        if is_quarantined.any():
+            outcome_counts["quarantined"], table = int(is_quarantined.sum()), table[~is_quarantined]
         for code in np.unique(table["code"]).tolist():
             agent_indexes = table["agent_index"][table["code"] == code].tolist()
             outcome = format_outcome(code)
@@ -119,9 +125,9 @@ class RoundStatistics:
         self._counted_round_count = end_round
 
     def update_snapshot(self, archive: Archive) -> StatisticsSnapshot:
-        _, revoked_count = archive.agents.count_agents()
-        if revoked_count != self._revoked_count:  # Summarize the rounds again, without the revoked devices.
-            self._revoked_count, self._next_census_time = revoked_count, 0.0
+        exclusions = (archive.agents.count_agents()[1], archive.state.quarantine_index)
+        if exclusions != self._exclusions:  # Summarize the rounds again.
+            self._exclusions, self._next_census_time = exclusions, 0.0
             self._recent.clear()
         self._update_census(archive)
         self._add_new_rounds(archive)

@@ -3,7 +3,7 @@
 import { formatCount, formatDevices, formatDuration, formatPercent, formatTime } from "./format.js";
 
 const MAX_REFUSED_SHARE = 0.1;
-const MAX_SUSPECT_SHARE = 0.05;
+const MAX_SUSPECT_SHARE = 0.02;
 const CURRENT_ROUND_COUNT = 20;
 const ROLLBACK_NOTICE_SECONDS = 3600;
 const STANDARD_ERROR_COUNT = 3;
@@ -33,7 +33,7 @@ export function findCurrentGain({ status, returns, events, ...dashboard }) {
 function describeAttack(status, rounds, suspects) {
   const filteredShare = computeShare(rounds, "filtered");
   const suspectCount = suspects?.suspect_count ?? 0;
-  const hasManySuspects = status.active_count > 0 && suspectCount > MAX_SUSPECT_SHARE * status.active_count;
+  const hasManySuspects = suspectCount > MAX_SUSPECT_SHARE * (status.enrolled_count - status.revoked_count);
   if (filteredShare <= MAX_REFUSED_SHARE && !hasManySuspects) return "";
   const text = `The filter refused ${formatPercent(filteredShare)} of the submissions in the last ${rounds.length} rounds.`;
   return suspectCount ? `${text} Suspects: ${formatDevices(suspects.agents.filter((agent) => agent.is_suspect), suspectCount)}.` : text;

@@ -13,6 +13,7 @@ const OUTCOMES = [
   { name: "filtered", color: "red" },
   { name: "stale", color: "amber" },
   { name: "superseded", color: "violet" },
+  { name: "quarantined", color: "grey" },
 ];
 const EVENT_MARKERS = {
   rollback: { name: "rollback", color: "red" },
