@@ -14,13 +14,13 @@ REDUCED_SIZE = (
     "hours=0.2",
     "policy.hidden_sizes=[24,24]",
     "policy.block_count=32",
+    "policy.initial_schedule=none",
     "fleet.enrolled_count=200",
     "fleet.online_count=100",
     "fleet.link_options.max_delay_seconds=120",
     "coordinator.min_window_rounds=1",
     "coordinator.min_active_agents=100",
     "evaluation.episode_count=200",
-    "learning.episodes_per_gradient=16",
 )
 TINY_SIZE = (*REDUCED_SIZE, "hours=0.03")
 ATTACKS = ("alie", "ipm", "min_max")

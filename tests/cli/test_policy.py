@@ -9,6 +9,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.policy.basis import compute_parameter_digest
 from fleetgrad.reports.export import export_policy
 from fleetgrad.server.admin_client import AdminClient
@@ -58,6 +59,8 @@ def test_export_returns_the_requested_version_of_a_live_cluster(tmp_path):
         latest, initial = (json.loads(run_command(*arguments, *extra)) for extra in ([], ["--version", 0]))
         with pytest.raises(InputError, match="version=99 does not exist"):
             run_command(*arguments, "--version", 99)
-    basis = create_basis(JOB.policy, create_task(JOB.environment))
+    task = create_task(JOB.environment)
+    basis = create_basis(JOB.policy, task)
+    parameters = basis.reconstruct(create_initial_coefficients(JOB.policy, basis, task))
     assert latest["version"] == version == 1
-    assert latest["checksum"] != initial["checksum"] == compute_parameter_digest(basis.initial_parameters)
+    assert latest["checksum"] != initial["checksum"] == compute_parameter_digest(parameters)

@@ -51,7 +51,7 @@ def test_command_trains_under_attack_within_the_budget_and_saves_its_outputs(tmp
         directory=tmp_path,
     )
     report = json.loads(process.stdout)
-    assert report["returns_by_hour"][0] < report["thermostat_return"] < report["final_return"]
+    assert report["thermostat_return"] < report["returns_by_hour"][0] < report["final_return"]
     assert report["committed_versions"] > 60
     assert 0 < report["mean_bytes_per_online_hour"] < report["max_bytes_in_any_hour"] <= 300_000
     assert {path.name for path in (tmp_path / "run").iterdir()} == {

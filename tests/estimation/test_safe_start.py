@@ -1,0 +1,85 @@
+import numpy as np
+import pytest
+
+from fleetgrad.agent.policy_sync import PolicySync
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.coordinator.genesis import create_genesis_entry
+from fleetgrad.coordinator.updates import UpdateSource
+from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.network import select_actions
+from fleetgrad.protocol.messages import Fetch
+from fleetgrad.simulation.device_checks import DeviceChecks, RatedVersion
+from fleetgrad.storage.archive import Archive
+
+TASK = create_task(load_scenario(None).environment)
+INDEXES = np.arange(2000)
+
+
+def plan_setback(days):
+    return np.where(days.is_occupied, 0.1, 0.8)
+
+
+def plan_too_few_hours(days):
+    return np.zeros(23)
+
+
+def download_initial_policy(directory, *overrides):
+    """Return the spec, the parameters that a new device installs, and the number of datagrams."""
+    archive = Archive(directory / "archive.sqlite")
+    archive.append_entries([create_genesis_entry(load_scenario(None, overrides).job)])
+    sync, fetch = PolicySync(archive.state.spec), Fetch(0, part_count=8)
+    parts = UpdateSource(archive).list_parts(fetch)
+    for part in parts * 2:  # the device polls again while the head is still version 0
+        sync.add_part(part, fetch, sync.verified, 0)
+    assert (sync.installed.version, sync.installed.coefficients.digest) == (0, archive.state.policy_digest)
+    archive.close()
+    return sync.spec, BlockBasis(sync.spec).reconstruct(sync.installed.coefficients), len(parts)
+
+
+def test_default_version_0_is_near_the_schedule_and_fits_one_datagram(tmp_path):
+    spec, parameters, part_count = download_initial_policy(tmp_path)
+    assert evaluate_returns(spec, parameters, TASK, INDEXES, INDEXES).mean() > -3.0
+    assert part_count == 1
+
+
+def test_version_0_imitates_a_schedule_by_import_path_and_may_have_several_parts(tmp_path):
+    spec, parameters, part_count = download_initial_policy(
+        tmp_path,
+        f"policy.initial_schedule={__name__}:plan_setback",
+        "policy.hidden_sizes=[24]",
+        "policy.lattice_step=1e-5",
+    )
+    episodes = TASK.start_episodes("evaluation", INDEXES, INDEXES)
+    expected = plan_setback(episodes.problem.days)[0]
+    np.testing.assert_allclose(
+        select_actions(spec, parameters, episodes.get_observations())[:, 0], expected, atol=0.05
+    )
+    assert part_count > 1
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        (["policy.initial_schedule=missing:plan"], "cannot import 'missing:plan'"),
+        ([f"policy.initial_schedule={__name__}:plan_too_few_hours"], r"shape \(23,\)"),
+        (["policy.initial_schedule=a:b", "environment.name=CartPole-v1"], "only to the building task"),
+        (["policy.initial_schedule=a:b", "policy.initial_weights=file"], "conflicts with initial_weights"),
+    ],
+)
+def test_invalid_schedule_is_refused_with_the_cause(tmp_path, overrides, message):
+    with pytest.raises(InputError, match=message):
+        create_genesis_entry(load_scenario(None, overrides).job)
+
+
+def test_buildings_realize_the_best_version_until_a_rollback_and_then_their_schedule():
+    checks = DeviceChecks(TASK, None, plan_tuned_precooling, 64)
+    good_returns = np.linspace(-2, 0, 64)
+    good = RatedVersion(good_returns, np.zeros(4), follows_rollback=False)
+    harmful = RatedVersion(good_returns - 50, np.full(4, -100.0), follows_rollback=False)
+    schedule_return = TASK.compute_baseline_returns(INDEXES[:64], INDEXES[:64])["precooling"].mean()
+    realizations = checks.compute_realizations([good, harmful, harmful._replace(follows_rollback=True)])
+    np.testing.assert_allclose(realizations, [(-1, 1), (-1, 0), (schedule_return, 0)])
