@@ -7,10 +7,14 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.arrays import FloatArray
+from fleetgrad.config.environment import RewardConfig
 from fleetgrad.config.scenario import Scenario
+from fleetgrad.coordinator.job import create_device_settings
+from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task, get_training_task
 from fleetgrad.errors import InputError
@@ -59,17 +63,37 @@ class Trainer:
 
     def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario
-        self.task = create_task(scenario.environment)
+        environment = scenario.environment
+        self._calendar = read_calendar(environment.calendar) if environment.calendar else None
+        self.task = create_task(environment, self._calendar)
         self.basis = create_basis(scenario.policy, self.task)
+        self._settings = create_device_settings(scenario, self.basis.spec.action_std)
+        self._settings_version = 0
+        self._action_std: float | None = None
         self._attacks = create_attacks(scenario.fleet)
         self._attack_setting = f"fleet.attack={scenario.fleet.attack!r}"
-        self._attack_tasks = [attack.wrap_task(get_training_task(self.task)) for attack in self._attacks]
+        self._attack_tasks = self._wrap_attack_tasks()
         self._adversary_count = scenario.fleet.adversary_count if self._attacks else 0
         self._policies: dict[int, Coefficients] = {}
         self._get_parameters = lru_cache(_CACHED_PARAMETER_COUNT)(self.basis.reconstruct)
 
     def is_adversary(self, member_index: int) -> bool:
         return member_index < self._adversary_count
+
+    def apply_settings(self, policy: Policy) -> None:
+        """Adopt the reward and exploration of the newest version. Earlier jobs' gradients are stale anyway."""
+        settings = policy.settings
+        if settings is None or settings == self._settings or policy.version < self._settings_version:
+            return
+        self._settings, self._settings_version = settings, policy.version
+        self._action_std = settings.action_std
+        if settings.reward_weights:
+            environment = replace(self.scenario.environment, reward=RewardConfig(*settings.reward_weights))
+            self.task = create_task(environment, self._calendar)
+            self._attack_tasks = self._wrap_attack_tasks()
+
+    def _wrap_attack_tasks(self) -> list[Task]:
+        return [attack.wrap_task(get_training_task(self.task)) for attack in self._attacks]
 
     def intern_policy(self, policy: Policy) -> Coefficients:
         """Return one shared object per version, so that equal policies are batched and rebuilt once."""
@@ -131,6 +155,7 @@ class Trainer:
                 rng,
                 episode_count=self.scenario.learning.episodes_per_gradient,
                 discount=self.scenario.learning.discount,
+                action_std=self._action_std,
             )
             for job, block_gradients in zip(group, gradients, strict=True):
                 job.gradients = dict(zip(job.block_indexes, block_gradients, strict=True))

@@ -106,6 +106,8 @@ class LiveWorker:
                 self._has_new_events.set()
 
     def _compute_jobs(self, pending_jobs: Sequence[PendingJob]) -> list[GradientJob]:
+        for _, request, _ in pending_jobs:
+            self._trainer.apply_settings(request.policy)
         jobs = self._shard.compute_jobs(pending_jobs)
         now, recent = self._get_fleet_time(), self._honest_jobs
         recent.extend((now, job) for job in jobs if not self._trainer.is_adversary(job.member_index))
