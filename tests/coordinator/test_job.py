@@ -133,7 +133,7 @@ def test_change_of_the_learner_alone_keeps_the_gradients():
     [
         ({"policy": replace(JOB.policy, seed=1)}, "cannot change policy.seed: 0 -> 1"),
         ({"learning": replace(JOB.learning, discount=0.5)}, "cannot change learning.discount"),
-        ({"environment": replace(TANK_JOB.environment, observation_scale=(2.0,))}, "observation_scaling"),
+        ({"environment": replace(TANK_JOB.environment, observation_scale=(2.0,))}, "observation_scale"),
         ({"environment": JOB.environment}, "observation_size"),
     ],
 )
@@ -167,6 +167,14 @@ def test_edited_bounds_and_rounding_errors_leave_the_job_as_committed(monkeypatc
     archive = create_archive(TANK_JOB)
     monkeypatch.setenv(f"TANK_{name}", value)
     assert load_committed_job(archive).task.observation_schema["observation_0"][1:] == (5.0, 5.0)
+
+
+@pytest.mark.parametrize(("max_level", "expected"), [("2e5", (1e5, 1e5)), ("2e6", (0, 1)), ("inf", (0, 1))])
+def test_job_of_an_earlier_release_keeps_the_scaling_that_it_trained_with(monkeypatch, max_level, expected):
+    spec = create_archive(TANK_JOB).state.spec
+    monkeypatch.setenv("TANK_MAX_ACTION", "1e5")
+    monkeypatch.setenv("TANK_MAX_LEVEL", max_level)
+    assert load_job(Job(TANK_JOB, None), spec).inputs.observation_schema["observation_0"][1:] == expected
 
 
 def test_unseeded_environment_is_accepted_with_a_warning(monkeypatch, caplog):

@@ -93,6 +93,10 @@ def update_job(
     if (changes or current.inputs is None) and not is_dry_run:
         result = client.update_job(job, status.job_index, reason)
         version, entry_index = result.version, result.head_index
+    if any(change.startswith(("environment.reward.", "policy.action_std")) for change in changes):
+        typer.echo(
+            "note: firmware before release 0.5.0 trains only with the first reward and action_std", err=True
+        )
     ignored_settings = asdict(config.coordinator).items() - asdict(current_config.coordinator).items()
     report = {
         "changes": changes,

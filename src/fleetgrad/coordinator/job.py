@@ -22,7 +22,13 @@ from fleetgrad.protocol.messages import DeviceSettings
 ReadEntry = Callable[[int], Entry]
 
 _PROBE_NAME = "probe"
-_FIXED_PREFIXES = ("policy.", "learning.discount", "initial_weights", "observation_scaling")
+_FIXED_PREFIXES = (
+    "policy.",
+    "learning.discount",
+    "initial_weights",
+    "observation_scaling",
+    "environment.observation_",
+)
 """Devices are provisioned with these. `policy.action_std` is the exception, since replies carry it."""
 _GRADIENT_NEUTRAL_PREFIXES = ("learning.", "environment.simulator")
 

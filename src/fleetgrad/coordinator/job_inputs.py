@@ -34,7 +34,6 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import MAX_GRADIENT_BYTES_PER_SUBMISSION
 
 _BLOCKS_AT_ROTATION = 2
-_UNSCALED_BOUND_BEFORE_0_5 = 1e6
 
 logger = logging.getLogger(__name__)
 
@@ -118,9 +117,9 @@ def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, ba
     return LoadedJob(config, inputs, task, basis)
 
 
-def _read_task(config: EnvironmentConfig) -> tuple[Calendar | None, Task]:
+def _read_task(config: EnvironmentConfig, scales_by_samples: bool = True) -> tuple[Calendar | None, Task]:
     calendar = read_calendar(config.calendar) if config.calendar else None
-    return calendar, create_task(config, calendar)
+    return calendar, create_task(config, calendar, scales_by_samples)
 
 
 def _check_dimensions(config: JobConfig, task: Task, spec: PolicySpec) -> None:
@@ -138,23 +137,11 @@ def capture_job(config: JobConfig) -> LoadedJob:
     return _capture_inputs(config, calendar, task, create_basis(config.policy, task))
 
 
-def _list_committed_fields(config: JobConfig, current: Job) -> list[ObservationField]:
-    if current.inputs is not None:
-        return list(current.inputs.observation_schema.values())
-    # The policy was trained with the scaling of an earlier release, which left wider bounds unscaled.
-    environment = replace(config.environment, calendar=None, observation_offset=(), observation_scale=())
-    return [
-        field
-        if abs(field.offset) + field.scale < _UNSCALED_BOUND_BEFORE_0_5
-        else ObservationField("", 0.0, 1.0)
-        for field in describe_task(create_task(environment)).observation_schema.values()
-    ]
-
-
 def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> LoadedJob:
     """Like `capture_job`, but keep the initial weights and the observation scaling of `current`."""
     check_job_changes(list_job_changes(Job(current.config, None), Job(config, None)))
-    calendar, task = _read_task(_apply_scaling(config.environment, _list_committed_fields(config, current)))
+    fields = list(current.inputs.observation_schema.values()) if current.inputs else []
+    calendar, task = _read_task(_apply_scaling(config.environment, fields), scales_by_samples=False)
     _check_dimensions(config, task, spec)
     if current.inputs is None:
         basis = create_basis(config.policy, task)

@@ -6,10 +6,15 @@ from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.task import Task
 
 
-def create_task(config: EnvironmentConfig, calendar: Calendar | None = None) -> Task:
-    """If `calendar` is given, the files that `config.calendar` names are not read."""
+def create_task(
+    config: EnvironmentConfig, calendar: Calendar | None = None, scales_by_samples: bool = True
+) -> Task:
+    """If `calendar` is given, the files that `config.calendar` names are not read.
+
+    Without `scales_by_samples`, only bounds give the observation scaling, as for jobs before release 0.5.0.
+    """
     if config.name == BUILDINGS:
         return BuildingTask(config, calendar)
     from fleetgrad.envs.gymnasium_task import create_external_task  # importing Gymnasium takes 0.1 s
 
-    return create_external_task(config)
+    return create_external_task(config, scales_by_samples)

@@ -126,7 +126,11 @@ def _has_finite_range(space: spaces.Box) -> bool:
 
 class GymnasiumTask:
     def __init__(
-        self, config: EnvironmentConfig, create_environment: Callable[..., Environment], sample: Environment
+        self,
+        config: EnvironmentConfig,
+        create_environment: Callable[..., Environment],
+        sample: Environment,
+        scales_by_samples: bool,
     ) -> None:
         self.name = config.name
         self._config = config
@@ -169,7 +173,7 @@ class GymnasiumTask:
                 f"environment {self.name!r}: action_space={space}; expected Discrete or a bounded float Box"
             )
         self.release_environment(sample)
-        self._offsets, self._scales = self._choose_scaling(flat_space)
+        self._offsets, self._scales = self._choose_scaling(flat_space, scales_by_samples)
         self.observation_schema = {
             name: ObservationField("element of the flattened observation", float(offset), float(scale))
             for name, offset, scale in zip(self.observation_names, self._offsets, self._scales, strict=True)
@@ -188,7 +192,7 @@ class GymnasiumTask:
                 break
         return np.nan_to_num(np.concatenate(samples), posinf=0, neginf=0)
 
-    def _choose_scaling(self, space: spaces.Box) -> tuple[FloatArray, FloatArray]:
+    def _choose_scaling(self, space: spaces.Box, scales_by_samples: bool) -> tuple[FloatArray, FloatArray]:
         """Return (offsets, scales). A very large bound counts only if sampled values are of its order."""
         config = self._config
         for name in ("observation_offset", "observation_scale"):
@@ -201,7 +205,7 @@ class GymnasiumTask:
             space.high.astype(np.float64) / 2,
         )  # halves cannot overflow
         is_bounded = (np.maximum(-low, high) < _LARGEST_TRUSTED_BOUND / 2) & (low < high)
-        if not (config.observation_scale or is_bounded.all()):
+        if scales_by_samples and not (config.observation_scale or is_bounded.all()):
             samples = self._sample_observations()
             magnitudes = np.abs(samples - np.array(config.observation_offset or 0.0)).max(axis=0)
             is_large = ~is_bounded & (magnitudes > _LARGEST_UNSCALED_VALUE)
@@ -301,7 +305,7 @@ def _choose_options(config: EnvironmentConfig, fractions: list[float]) -> dict[s
     return config.options | {name: low + fraction * (high - low) for (name, (low, high)), fraction in ranges}
 
 
-def create_external_task(config: EnvironmentConfig) -> Task:
+def create_external_task(config: EnvironmentConfig, scales_by_samples: bool) -> Task:
     """Create the task for a Gymnasium ID, or for a callable that returns an environment or a `Task`."""
     if re.fullmatch(r"[\w.]+:[\w.]+", config.name):
         create_environment = import_object(config.name)
@@ -319,7 +323,7 @@ def create_external_task(config: EnvironmentConfig) -> Task:
     except (gymnasium.error.Error, ImportError, OSError, TypeError, ValueError) as error:
         raise InputError(f"cannot create the environment name={config.name!r}: {error}") from error
     if isinstance(sample, gymnasium.Env):
-        return GymnasiumTask(config, create_environment, sample)
+        return GymnasiumTask(config, create_environment, sample, scales_by_samples)
     if hasattr(sample, "start_episodes"):
         return cast(Task, sample)
     raise InputError(f"name={config.name!r} returned {type(sample).__name__}; expected gymnasium.Env or Task")

@@ -1,5 +1,6 @@
 """Computing the gradients that simulated controllers ask for, honestly or not."""
 
+import dataclasses
 import random
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -21,6 +22,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
+from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
@@ -69,7 +71,7 @@ class Trainer:
         self.basis = create_basis(scenario.policy, self.task)
         self._settings = create_device_settings(scenario, self.basis.spec.action_std)
         self._settings_version = 0
-        self._action_std: float | None = None
+        self._exploring_basis: BlockBasis | None = None
         self._attacks = create_attacks(scenario.fleet)
         self._attack_setting = f"fleet.attack={scenario.fleet.attack!r}"
         self._attack_tasks = self._wrap_attack_tasks()
@@ -81,12 +83,13 @@ class Trainer:
         return member_index < self._adversary_count
 
     def apply_settings(self, policy: Policy) -> None:
-        """Adopt the reward and exploration of the newest version. Earlier jobs' gradients are stale anyway."""
+        """Adopt the reward and exploration of the newest version. Older gradients are stale anyway."""
         settings = policy.settings
         if settings is None or settings == self._settings or policy.version < self._settings_version:
             return
         self._settings, self._settings_version = settings, policy.version
-        self._action_std = settings.action_std
+        spec = dataclasses.replace(self.basis.spec, action_std=settings.action_std)
+        self._exploring_basis = BlockBasis(spec, self.basis.initial_parameters)
         if settings.reward_weights:
             environment = replace(self.scenario.environment, reward=RewardConfig(*settings.reward_weights))
             self.task = create_task(environment, self._calendar)
@@ -147,7 +150,7 @@ class Trainer:
         for entries in groups.values():
             group, tasks, member_parameters = zip(*entries, strict=True)
             gradients = estimate_block_gradients(
-                self.basis,
+                self._exploring_basis or self.basis,
                 member_parameters,
                 tasks[0],
                 np.array([job.member_index for job in group]),
@@ -155,7 +158,6 @@ class Trainer:
                 rng,
                 episode_count=self.scenario.learning.episodes_per_gradient,
                 discount=self.scenario.learning.discount,
-                action_std=self._action_std,
             )
             for job, block_gradients in zip(group, gradients, strict=True):
                 job.gradients = dict(zip(job.block_indexes, block_gradients, strict=True))
