@@ -23,6 +23,7 @@ from fleetgrad.simulation.attacks import faults
 from fleetgrad.simulation.attacks.formulas import SignFlip
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.registry import create_attacks
+from fleetgrad.simulation.attacks.wrappers import ForwardedEpisodes, wrap_episodes
 from fleetgrad.storage.archive import Archive
 
 FAULTY_DEVICE_SETTINGS = [
@@ -34,13 +35,7 @@ FAULTY_DEVICE_SETTINGS = [
 FAHRENHEIT_OFFSET = 0.8 * 23 + 32
 
 
-class FahrenheitEpisodes:
-    def __init__(self, episodes):
-        self._episodes = episodes
-
-    def __getattr__(self, name):
-        return getattr(self._episodes, name)
-
+class FahrenheitEpisodes(ForwardedEpisodes):
     def get_observations(self):
         observations = self._episodes.get_observations().copy()
         for index, field in enumerate(list(OBSERVATION_SCHEMA.values())[:2]):
@@ -50,7 +45,7 @@ class FahrenheitEpisodes:
 
 class FahrenheitSensor(Attack):
     def wrap_task(self, task):
-        return faults._WrappedTask(task, FahrenheitEpisodes)
+        return wrap_episodes(task, FahrenheitEpisodes)
 
 
 def create_faults():

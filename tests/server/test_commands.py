@@ -16,7 +16,7 @@ from fleetgrad.agent.identity import read_identity
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
-from fleetgrad.protocol.messages import Fetch, OutcomeCode
+from fleetgrad.protocol.messages import DeviceFault, DeviceSettings, Fetch, OutcomeCode
 from fleetgrad.server.admin.backup import ARCHIVE_FILE, VERIFICATION_FILE
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.cluster.local import LocalCluster
@@ -331,3 +331,14 @@ def test_quarantine_and_release_are_reversible_and_shown(run, admin):
     assert [agent["name"] for agent in agents if agent["is_quarantined"]] == ["quarantined"]
     assert run("agents", "release", "quarantined")["released_count"] == 1
     commit_version(admin, device)
+
+
+def test_sensor_fault_is_listed_until_any_replica_hears_of_its_repair(run, admin):
+    device, digest = enrol_wire_device(admin, "faulty"), DeviceSettings(0.1).digest
+    device.wait_for_reply(
+        admin.replicas[1], fetch=Fetch(0), settings_digest=digest, fault=DeviceFault.STUCK_SENSOR
+    )
+    [fault] = run("agents", "suspects")["sensor_faults"]
+    assert (fault["name"], fault["reason"]) == ("faulty", "stuck_sensor")
+    device.wait_for_reply(admin.replicas[2], fetch=Fetch(0), settings_digest=digest)
+    assert run("agents", "suspects")["sensor_faults"] == []

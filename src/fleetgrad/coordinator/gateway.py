@@ -199,6 +199,8 @@ class Gateway:
             return
         exchange.session = session
         request, state = exchange.request, self._committed.state
+        if request.settings_digest is not None:
+            session.fault, session.report_time = request.fault, now
         submission = request.submission
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
             self._responder.refuse_exchange(exchange, RefusalReason.CATCHING_UP)

@@ -26,12 +26,12 @@ class Session:
         "agent_id",
         "agent_index",
         "fault",
-        "fetch_time",
         "highest_counter",
         "is_revoked",
         "keys",
         "labels_json",
         "next_refusal_time",
+        "report_time",
         "virtual_time",
     )
 
@@ -42,8 +42,8 @@ class Session:
         self.keys = keys
         self.labels_json = sys.intern(record.labels_json)  # most devices share theirs with many others
         self.fault = DeviceFault.NONE
-        """What the device reported with its fetch at `fetch_time`."""
-        self.fetch_time = float("-inf")
+        """What the device reported at `report_time`."""
+        self.report_time = float("-inf")
         self.highest_counter = 0
         self.next_refusal_time = float("-inf")
         """Replayed and rate-limited requests are dropped in silence until then."""

@@ -7,6 +7,7 @@ from itertools import islice
 import msgspec
 
 from fleetgrad.coordinator import entries
+from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
 from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
@@ -109,6 +110,8 @@ def _get_version(archive: Archive, version: int) -> documents.VersionDetails:
     body = entry.body if isinstance(entry.body, Round) else None
     records = decode_manifest(body.manifest) if body else []
     names = _read_names(archive, [record.agent_index for record in records])
+    diagnosis = decode_diagnosis(body.diagnosis) if body else None
+    refusals = [diagnosis.get_refusal(index) if diagnosis else None for index in range(len(records))]
     return documents.VersionDetails(
         **msgspec.structs.asdict(_summarize_version(archive, entry)),
         entry_index=entry.index,
@@ -117,9 +120,14 @@ def _get_version(archive: Archive, version: int) -> documents.VersionDetails:
         diagnostics=body.diagnostics if body else {},
         submissions=[
             documents.SubmissionRecord(
-                names[r.agent_index], r.sequence, r.base_version, format_outcome(r.code), r.digest.hex()
+                names[r.agent_index],
+                r.sequence,
+                r.base_version,
+                format_outcome(r.code),
+                r.digest.hex(),
+                *(refusal or ()),
             )
-            for r in records
+            for r, refusal in zip(records, refusals, strict=True)
         ],
     )
 
@@ -136,14 +144,21 @@ def is_audited(body: entries.EntryBody) -> bool:
     )
 
 
+def _describe_agents(archive: Archive, agent_indexes: list[int]) -> str:
+    names = _read_names(archive, agent_indexes[:_NAMES_PER_DESCRIPTION])
+    return _describe_devices(len(agent_indexes), list(names.values()))
+
+
 def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
     match entry.body:
         case entries.Enrolment(devices=devices):
             names = [device.name for device in devices[:_NAMES_PER_DESCRIPTION]]
             action, details = "enrol", [_describe_devices(len(devices), names)]
         case entries.Revocation(agent_indexes=indexes, reason=reason):
-            names = list(_read_names(archive, indexes[:_NAMES_PER_DESCRIPTION]).values())
-            action, details = "revoke", [_describe_devices(len(indexes), names), reason]
+            action, details = "revoke", [_describe_agents(archive, indexes), reason]
+        case entries.Quarantine(agent_indexes=indexes, is_release=is_release, reason=reason):
+            action = "release" if is_release else "quarantine"
+            details = [_describe_agents(archive, indexes), reason]
         case entries.OperatorPause(reason=reason):
             action, details = "pause" if reason else "resume", [reason]
         case entries.Rollback(source_version=source_version, step=step, reason=reason):

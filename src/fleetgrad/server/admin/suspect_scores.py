@@ -17,6 +17,9 @@ _INITIAL_BETWEEN_VARIANCE = 0.1
 _BULK_FRACTION = 0.75
 _MAX_BULK_SCORE = 3.0
 _ITERATION_COUNT = 4
+_LAG_ITERATION_COUNT = 2
+_PRIOR_ROW_COUNT = 20
+"""Shrinks the offset of a lag that few rows have towards zero."""
 _MAX_FITTED_DEVICE_COUNT = 20_000
 
 
@@ -30,7 +33,7 @@ class DeviceMoments(NamedTuple):
     """Summed over the device's rows."""
 
 
-def compute_moments(agent_indexes: IntArray, statistics: FloatArray) -> tuple[IntArray, DeviceMoments]:
+def _compute_moments(agent_indexes: IntArray, statistics: FloatArray) -> tuple[IntArray, DeviceMoments]:
     """Group the rows of `statistics` by device. Return the devices' indexes and their moments."""
     all_counts = np.bincount(agent_indexes)
     devices = np.flatnonzero(all_counts)
@@ -53,7 +56,7 @@ def _standardize_means(moments: DeviceMoments, bulk: DeviceMoments) -> FloatArra
     return deviations
 
 
-def compute_deviations(moments: DeviceMoments) -> FloatArray:
+def _compare_with_bulk(moments: DeviceMoments) -> FloatArray:
     """Return each device's signed distance from the bulk, in standard deviations of each statistic.
 
     The bulk starts as the closest three quarters, so that a fifth of adversaries cannot widen it. It then
@@ -71,3 +74,21 @@ def compute_deviations(moments: DeviceMoments) -> FloatArray:
         bulk = DeviceMoments(*(values[is_bulk] for values in sample))
         deviations = _standardize_means(sample, bulk)
     return _standardize_means(moments, bulk)
+
+
+def compute_deviations(
+    agent_indexes: IntArray, lags: IntArray, statistics: FloatArray
+) -> tuple[IntArray, FloatArray]:
+    """Return the distinct `agent_indexes`, and the distances of `_compare_with_bulk`.
+
+    A late gradient agrees less with its round, so a row is compared with the bulk's rows of a similar lag.
+    """
+    lag_bins = np.sqrt(lags).astype(np.int64)
+    devices, moments = _compute_moments(agent_indexes, statistics)
+    for _ in range(_LAG_ITERATION_COUNT):
+        bulk_devices = devices[np.abs(_compare_with_bulk(moments)).max(axis=1) <= _MAX_BULK_SCORE]
+        is_bulk = np.isin(agent_indexes, bulk_devices)
+        sums = np.stack([np.bincount(lag_bins, is_bulk * column) for column in statistics.T], axis=1)
+        offsets = sums / (np.bincount(lag_bins, is_bulk)[:, None] + _PRIOR_ROW_COUNT)
+        _, moments = _compute_moments(agent_indexes, statistics - offsets.astype(np.float32)[lag_bins])
+    return devices, _compare_with_bulk(moments)

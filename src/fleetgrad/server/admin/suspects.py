@@ -15,11 +15,16 @@ from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.log_queries import format_time
-from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, compute_deviations, compute_moments
+from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, compute_deviations
 from fleetgrad.storage.archive import Archive
 
 _MAX_RECORD_COUNT = 2_000_000
 _MAX_ROUND_COUNT = 20_160
+_MAX_LAG = 1000
+_RECORD = np.dtype(
+    [("agent_index", "u4"), ("code", "u1"), ("lag", "i2"), ("statistics", "f4", len(STATISTIC_NAMES))]
+)
+_Records = np.ndarray[tuple[int], np.dtype[np.void]]
 _EVIDENCE_SCORE = 3.0
 _MIN_FILTERED_COUNT = 3
 _DESCRIPTIONS = {
@@ -39,40 +44,51 @@ class ReportedFault(NamedTuple):
     unix_time: float
 
 
+def _read_records(body: Round) -> _Records:
+    table = decode_manifest_table(body.manifest)
+    records = np.empty(len(table), _RECORD)
+    records["agent_index"], records["code"] = table["agent_index"], table["code"]
+    records["lag"] = np.minimum(table["base_version"].max(initial=0) - table["base_version"], _MAX_LAG)
+    diagnosis = decode_diagnosis(body.diagnosis)
+    records["statistics"] = diagnosis.decode_statistics() if diagnosis else np.nan
+    return records
+
+
+def _read_newest_rounds(archive: Archive, hours: float) -> list[_Records]:
+    """Return the records of each round, newest first."""
+    state = archive.state
+    max_round_count = min(math.ceil(hours * 3600 / state.config.round_seconds), _MAX_ROUND_COUNT)
+    rounds, record_count = [], 0
+    for round_index in islice(reversed(range(state.round_index)), max_round_count):
+        body = archive.entries.read_round_entry(round_index).body
+        assert isinstance(body, Round)
+        rounds.append(_read_records(body))
+        record_count += len(rounds[-1])
+        if record_count >= _MAX_RECORD_COUNT:
+            break
+    return rounds
+
+
 class _History:
     """Totals over the newest rounds. Arrays are indexed by agent index."""
 
     def __init__(self, archive: Archive, hours: float) -> None:
-        state, size = archive.state, archive.agents.count_agents()[0] + 1
-        max_round_count = min(math.ceil(hours * 3600 / state.config.round_seconds), _MAX_ROUND_COUNT)
-        self.round_count = 0
-        index_arrays, code_arrays = [np.empty(0, np.int64)], [np.empty(0, np.uint8)]
-        statistic_arrays = [np.empty((0, len(STATISTIC_NAMES)), np.float32)]
-        record_count = 0
-        while self.round_count < min(max_round_count, state.round_index) and record_count < _MAX_RECORD_COUNT:
-            self.round_count += 1
-            body = archive.entries.read_round_entry(state.round_index - self.round_count).body
-            assert isinstance(body, Round)
-            table, diagnosis = decode_manifest_table(body.manifest), decode_diagnosis(body.diagnosis)
-            if len(table) == 0:  # A pause must not make the devices look silent.
-                continue
-            index_arrays.append(table["agent_index"].astype(np.int64))
-            code_arrays.append(table["code"].copy())
-            absent = np.full((len(table), len(STATISTIC_NAMES)), np.nan, np.float32)
-            statistic_arrays.append(diagnosis.decode_statistics() if diagnosis else absent)
-            record_count += len(table)
-        indexes, codes = np.concatenate(index_arrays), np.concatenate(code_arrays)
-        statistics = np.concatenate(statistic_arrays)
-        has_statistics = ~np.isnan(statistics[:, 0])
+        rounds, size = _read_newest_rounds(archive, hours), archive.agents.count_agents()[0] + 1
+        self.round_count = len(rounds)
+        records = np.concatenate([np.empty(0, _RECORD), *rounds])
+        indexes, codes = records["agent_index"].astype(np.int64), records["code"]
+        has_statistics = ~np.isnan(records["statistics"][:, 0])
         self.submission_counts = np.bincount(indexes, minlength=size)
         self.refused_counts = np.bincount(indexes[codes != OutcomeCode.APPLIED], minlength=size)
         self.filtered_counts = np.bincount(
             indexes[has_statistics & (codes == OutcomeCode.FILTERED)], minlength=size
         )
-        recent_indexes = np.concatenate(index_arrays[: 1 + len(index_arrays) // 2])
-        self.is_silent: BoolArray = np.bincount(recent_indexes, minlength=size) == 0
-        self._devices, moments = compute_moments(indexes[has_statistics], statistics[has_statistics])
-        self._deviations = compute_deviations(moments)
+        round_sizes = list(filter(None, map(len, rounds)))  # A pause must not make the devices look silent.
+        recent_count = sum(round_sizes[: (len(round_sizes) + 1) // 2])
+        self.is_silent: BoolArray = np.bincount(indexes[:recent_count], minlength=size) == 0
+        self._devices, self._deviations = compute_deviations(
+            indexes[has_statistics], records["lag"][has_statistics], records["statistics"][has_statistics]
+        )
         self.scores: FloatArray = np.full(size, -1.0)
         """Negative for a device without statistics."""
         self.scores[self._devices] = np.abs(self._deviations).max(axis=1)

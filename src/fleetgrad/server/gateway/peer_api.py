@@ -17,7 +17,7 @@ class CandidateQuery(msgspec.Struct, frozen=True):
 
 
 class FaultReport(msgspec.Struct, frozen=True, array_like=True):
-    """From a device's last fetch. A worker lists the faults, and the agent indexes that the request names."""
+    """A device's last report. A worker lists the faults, and the agent indexes that the request names."""
 
     agent_index: int
     fault: DeviceFault

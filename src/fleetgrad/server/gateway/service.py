@@ -189,7 +189,9 @@ class GatewayService:
         now = self._get_fleet_time()
         return create_document_response(
             [
-                FaultReport(session.agent_index, session.fault, (now - session.fetch_time) / self._time_scale)
+                FaultReport(
+                    session.agent_index, session.fault, (now - session.report_time) / self._time_scale
+                )
                 for session in self._gateway.list_sessions()
                 if session.fault or session.agent_index in agent_indexes
             ]

@@ -1,0 +1,152 @@
+"""The rule and score of each refusal, the ranking of devices, and the quarantine."""
+
+import os
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fleetgrad.coordinator.diagnosis import compute_row_statistics
+from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.policy.quantizer import encode_gradient
+from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.device_queries import answer_device_query
+from fleetgrad.server.admin.log_queries import answer_log_query
+from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, compute_deviations
+from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
+from fleetgrad.server.admin.writes import plan_write
+from fleetgrad.storage.archive import Archive
+from tests.coordinator.harness import OUTLIER_VALUE, SPEC, Coordinator, ThresholdLearner
+
+
+class ScoringLearner(ThresholdLearner):
+    def compute_step(self, context, batch):
+        scores = np.abs(batch.gradients).max(axis=1) / (OUTLIER_VALUE / 2)
+        return replace(super().compute_step(context, batch), rule="threshold", scores=scores)
+
+
+def commit_request(coordinator, request_type, *arguments):
+    request = request_type(api.WriteId(os.urandom(16), coordinator.state.head_index), *arguments)
+    coordinator.archive.append_entries([plan_write(coordinator.archive, request).entry])
+    return request
+
+
+def get_last_outcome(coordinator, name):
+    [record] = answer_device_query(coordinator.archive, api.ListOutcomes(name, 1))
+    return record.outcome, record.rule, record.score
+
+
+def submit_rows(coordinator, rows, rng):
+    state = coordinator.state
+    for client, row in zip(coordinator.clients, rows, strict=False):
+        gradients = {state.active_block: encode_gradient(SPEC, row, rng)}
+        client.submit(Submission(state.round_index + 1, state.version, gradients))
+
+
+def test_each_refusal_has_its_rule_and_score():
+    coordinator = Coordinator(agent_count=12, max_adversary_fraction=0)
+    coordinator.learner = ScoringLearner()
+    coordinator.commit_versions(6)
+    commit_request(coordinator, api.SetQuarantine, ["device-1"], False, "")
+    options = {3: {"value": OUTLIER_VALUE}, 0: {"base_version": 0}}
+    for index, client in enumerate(coordinator.clients):
+        client.submit(client.create_submission(**options.get(index, {})))
+    coordinator.close_round()
+    expected = [
+        ("stale", "version_lag", 2.0),
+        ("filtered", "quarantine", None),
+        ("applied", None, None),
+        ("filtered", "threshold", pytest.approx(2.0, rel=0.2)),
+    ]
+    assert [get_last_outcome(coordinator, f"device-{index}") for index in range(4)] == expected
+    submissions = answer_log_query(coordinator.archive, api.GetVersion(None)).submissions
+    assert [(record.outcome, record.rule, record.score) for record in submissions[:4]] == expected
+
+
+def test_round_of_an_earlier_release_has_no_rule_and_ranks_nobody():
+    coordinator = Coordinator(agent_count=3, max_adversary_fraction=0)
+    assert list_suspects(coordinator.archive, api.ListSuspects(5), {}).silent_count == 3
+    for client, value in zip(coordinator.clients, (OUTLIER_VALUE, 1.0), strict=False):
+        client.submit(client.create_submission(value))
+    body = close_round(coordinator.archive, coordinator.learner, coordinator.list_candidates())
+    coordinator.commit(msgspec.structs.replace(body, diagnosis=b""))
+    assert get_last_outcome(coordinator, "device-0") == ("filtered", None, None)
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {})
+    assert (suspects.agents, [device.name for device in suspects.silent]) == ([], ["device-2"])
+
+
+def test_suspects_are_the_faulty_devices_with_the_right_evidence():
+    coordinator, rng = Coordinator(agent_count=50), np.random.default_rng(0)
+    honest_scales = rng.uniform(0.7, 1.4, (49, 1))
+    for round_index in range(20):
+        mean = 0.4 * rng.normal(size=SPEC.block_size)
+        rows = (
+            honest_scales * rng.lognormal(0, 0.5, (49, 1)) * (mean + rng.normal(size=(49, SPEC.block_size)))
+        )
+        rows[0] *= -1
+        rows[1] *= 20
+        rows[2] = rows[3]
+        rows[4] = 0
+        submit_rows(coordinator, rows[: 49 if round_index < 5 else 48], rng)
+        assert coordinator.close_round().step is not None
+    commit_request(coordinator, api.RevokeDevices, ["device-4"], "")
+    for _ in range(30):
+        coordinator.close_round()
+    suspects = list_suspects(
+        coordinator.archive, api.ListSuspects(5), {50: ReportedFault("invalid_sensor", 0)}
+    )
+    evidence = {agent.name: agent.evidence for agent in suspects.agents}
+    for index, expected_text in {
+        0: "oppose",
+        1: "larger",
+        2: "like another",
+        3: "like another",
+        49: "reports invalid_sensor",
+    }.items():
+        assert expected_text in evidence[f"device-{index}"]
+    assert (suspects.suspect_count, suspects.sensor_fault_count) == (5, 1)
+    assert [(d.name, d.last_submission_time) for d in suspects.silent] == [
+        ("device-48", "1970-01-01T00:02:30Z"),
+        ("device-49", None),
+    ]
+
+
+@pytest.mark.parametrize("scales", [[1], [0, 0, 0], [1, 1, 1], [1, 3e38, 1e-40, 0], [1] * 300])
+def test_statistics_are_finite_for_degenerate_rows(scales):
+    assert np.isfinite(compute_row_statistics(np.outer(scales, np.ones(8)).astype(np.float32))).all()
+
+
+def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):
+    coordinator = Coordinator(agent_count=3, path=tmp_path / "archive.sqlite", max_adversary_fraction=0)
+    client = coordinator.clients[0]
+    client.submit(submission := client.create_submission())
+    request = commit_request(coordinator, api.SetQuarantine, ["device-0", "device-1"], False, "odd")
+    coordinator.commit_versions(1)
+    assert coordinator.learner.last_batch.agent_indexes.tolist() == [3]
+    assert client.query(submission).code == OutcomeCode.FILTERED
+    assert client.request(fetch=Fetch(0))[0].part.target_version == 1
+
+    commit_request(coordinator, api.SetQuarantine, ["device-0"], True, "repaired")
+    assert plan_write(coordinator.archive, request).entry is None  # a late attempt
+    client.submit(submission := client.create_submission())
+    coordinator.close_round()
+    assert client.query(submission).code == OutcomeCode.APPLIED
+    reopened = Archive(tmp_path / "archive.sqlite", read_only=True)
+    [device] = answer_device_query(reopened, api.ListDevices({}, False, 0, 10, quarantined_only=True))
+    assert (device.name, device.is_quarantined) == ("device-1", True)
+    audit = answer_log_query(reopened, api.ListAdminEntries(None, 2))
+    assert [(e.action, e.details) for e in audit] == [
+        ("release", "device-0; repaired"),
+        ("quarantine", "device-0, device-1; odd"),
+    ]
+
+
+def test_slow_links_make_no_suspect_and_a_claimed_lag_hides_none():
+    agent_indexes = np.repeat(np.arange(1000), 30)
+    statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 4))
+    is_late, is_hostile = agent_indexes < 200, agent_indexes < 100
+    statistics[:, 1] -= 0.7 * is_late + 1.5 * is_hostile
+    devices, deviations = compute_deviations(agent_indexes, 40 * is_late, statistics)
+    assert devices[np.abs(deviations).max(axis=1) >= SUSPECT_SCORE].tolist() == list(range(100))
