@@ -50,9 +50,7 @@ def main():
     for count in (16, 32):
         print(f"{count} members, one version: {measure_batch(count, 1, itertools.repeat(0)):.2f} ms each")
         print(f"{count} members, 8 versions: {measure_batch(count, 8, itertools.repeat(0)):.2f} ms each")
-        print(
-            f"  and their first fit: {measure_batch(count, 8, itertools.count(100 * count, count)):.2f} ms each"
-        )
+        print(f"with fitting: {measure_batch(count, 8, itertools.count(100 * count, count)):.2f} ms each")
 
 
 if __name__ == "__main__":
