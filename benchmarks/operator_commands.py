@@ -1,6 +1,6 @@
 """Wall seconds of the operator commands: on a new cluster, a million devices, and a week of history.
 
-    taskset -c 0-3 .venv/bin/python benchmarks/operator_commands.py
+    taskset -c 0-3 .venv/bin/python benchmarks/operator_commands.py [CASE]...
 
 Each line of output is one command. Each result is checked against the input.
 """
@@ -14,7 +14,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from fleetgrad.bench.soak_study.rounds import RoundGenerator
+from fleetgrad.bench.soak_study.rounds import ENROLLED_COUNT, RoundGenerator
+from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.server.cluster.addresses import plan_addresses
@@ -23,6 +24,7 @@ from fleetgrad.storage.archive import Archive
 
 DEVICE_COUNT = 1_000_000
 GENERATED_KEY_COUNT = 20_000
+QUARANTINED_COUNT = 4000
 DAY_VERSION_COUNT = 2880
 WEEK_VERSION_COUNT = 7 * DAY_VERSION_COUNT
 REGIONS = ("north", "south", "east")
@@ -75,16 +77,37 @@ def time_large_fleet(case):
         assert time_command(f"{case}, restart", "agents show murrow-0000003")["is_revoked"]
 
 
-def time_long_history(case):
+def create_history(job, enrolled_count, version_count):
     path = Path("archive.sqlite")
     with contextlib.closing(Archive(path)) as archive:
-        archive.append_entries([create_genesis_entry(JobConfig())])
-        rounds = RoundGenerator(archive.state, seed=0)
+        archive.append_entries([create_genesis_entry(job)])
+        rounds = RoundGenerator(archive, seed=0, enrolled_count=enrolled_count)
         archive.append_entries(rounds.create_enrolments())
-        while rounds.state.version < WEEK_VERSION_COUNT:
-            archive.append_entries([rounds.create_round(is_paused=False) for _ in range(DAY_VERSION_COUNT)])
+        while round_count := min(version_count - rounds.state.version, DAY_VERSION_COUNT):
+            archive.append_entries([rounds.create_round(is_paused=False) for _ in range(round_count)])
     create_cluster(Path("fleetgrad-cluster"), path, plan_addresses(None, None, None, None))
+
+
+def time_diagnosis(case):
+    assert len(time_command(case, "agents suspects --limit 100")["agents"]) == 100
+    Path("suspects.csv").write_text("name\n" + "".join(f"building-{i}\n" for i in range(QUARANTINED_COUNT)))
+    assert (
+        time_command(case, "agents quarantine --file suspects.csv")["quarantined_count"] == QUARANTINED_COUNT
+    )
+    assert time_command(case, "agents release --file suspects.csv")["released_count"] == QUARANTINED_COUNT
+
+
+def time_large_active_fleet(case):
+    create_history(JobConfig(coordinator=CoordinatorConfig(target_round_size=3125)), DEVICE_COUNT, 640)
     with run_cluster(case):
+        time_diagnosis(case)
+        assert time_command(case, "agents revoke building-7")["revoked_count"] == 1
+
+
+def time_long_history(case):
+    create_history(JobConfig(), ENROLLED_COUNT, WEEK_VERSION_COUNT)
+    with run_cluster(case):
+        time_diagnosis(case)
         for command in (
             "versions list",
             "versions show 10000",
@@ -104,11 +127,16 @@ def time_long_history(case):
 
 
 def main():
-    cases = {"new": time_new_cluster, "million devices": time_large_fleet, "week": time_long_history}
+    cases = {
+        "new": time_new_cluster,
+        "million devices": time_large_fleet,
+        "million active devices": time_large_active_fleet,
+        "week": time_long_history,
+    }
     os.environ.pop("FLEETGRAD_CLUSTER", None)
-    for case, time_case in cases.items():
+    for case in sys.argv[1:] or cases:
         with tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory, contextlib.chdir(directory):
-            time_case(case)
+            cases[case](case)
 
 
 if __name__ == "__main__":

@@ -24,7 +24,7 @@ def intact_path(tmp_path_factory):
     job = JobConfig(coordinator=CoordinatorConfig(max_version_lag=5, target_round_size=20))
     with contextlib.closing(Archive(path)) as archive:
         archive.append_entries([create_genesis_entry(job)])
-        rounds = RoundGenerator(archive.state, seed=0)
+        rounds = RoundGenerator(archive, seed=0)
         archive.append_entries(rounds.create_enrolments())
         archive.append_entries([rounds.create_round(is_paused=index % 7 == 0) for index in range(80)])
         devices = [Device("building-3", bytes(32), {"site": "north"}), Device("new", bytes(32))]

@@ -97,7 +97,7 @@ async def _write_history(
         archives = _open_archives(cluster, stack)
         reader_identities = enrol_identities(cluster.layout.directory, "reader", READER_COUNT)
         await _wait_for_archives(archives, 2)
-        rounds = RoundGenerator(archives[0].state, seed)
+        rounds = RoundGenerator(archives[0], seed)
         async with open_commit_log(cluster.configs[cluster.names[0]]) as log:
 
             async def append_rounds(count: int, phase: str) -> None:
