@@ -299,3 +299,21 @@ def test_collector_awaits_a_late_gateway_but_not_one_whose_last_request_timed_ou
 
     monkeypatch.setattr(candidates, "fetch_candidates", fetch_candidates)
     asyncio.run(run_test())
+
+
+def test_learner_that_leads_again_awaits_a_gateway_that_timed_out_in_its_last_term(monkeypatch):
+    state, responses = Coordinator().state, iter([None, ["recovered"]])
+
+    async def fetch_candidates(session, url, query):
+        if (response := next(responses)) is None:
+            raise TimeoutError
+        return await asyncio.sleep(1.1 * candidates.DEFAULT_WAIT_SECONDS, response)
+
+    async def run_test():
+        collector = candidates.CandidateCollector(None, ["gateway"])
+        assert await collector.collect_candidates(state) == []
+        pulled = await collector.collect_candidates(replace(state, round_index=2))
+        assert pulled + await collector.collect_late_candidates(60) == ["recovered"]
+
+    monkeypatch.setattr(candidates, "fetch_candidates", fetch_candidates)
+    asyncio.run(run_test())

@@ -47,6 +47,7 @@ class CandidateCollector:
     def __init__(self, session: aiohttp.ClientSession, gateway_urls: Iterable[str]) -> None:
         self._session = session
         self._wait_seconds = dict.fromkeys(gateway_urls, DEFAULT_WAIT_SECONDS)
+        self._pulled_round_index = 0
         self._requests: set[asyncio.Task[list[Candidate]]] = set()
         self._late_requests: list[asyncio.Task[list[Candidate]]] = []
         self._timed_out_urls: set[str] = set()
@@ -54,6 +55,10 @@ class CandidateCollector:
 
     async def collect_candidates(self, state: State, suspected_urls: Iterable[str] = ()) -> list[Candidate]:
         """`suspected_urls` are the workers of a replica whose learner has stopped its heartbeat."""
+        if state.round_index > self._pulled_round_index + 1:  # as a standby, it has not seen workers recover
+            self._wait_seconds = dict.fromkeys(self._wait_seconds, DEFAULT_WAIT_SECONDS)
+            self._timed_out_urls.clear()
+        self._pulled_round_index = state.round_index
         query = CandidateQuery(state.slot_span, state.active_block)
         start_time = time.monotonic()
         wait_seconds = self._wait_seconds | dict.fromkeys(suspected_urls, SUSPECTED_WAIT_SECONDS)

@@ -58,6 +58,7 @@ class PendingMirror:
         return [c for c in self._candidates.values() if self._slots.has_slot(c.agent_index, span)]
 
     async def poll_gateway(self, session: aiohttp.ClientSession, url: str) -> None:
+        previous_seconds = 0.0
         while True:
             state, response_seconds = self._archive.state, 0.0
             population = max(state.active_count, state.config.min_active_agents)
@@ -71,4 +72,6 @@ class PendingMirror:
                     response_seconds = time.monotonic() - start_time
             self.add_candidates(state.active_block, candidates)
             interval_seconds = max(get_round_wall_seconds(state) / _POLLS_PER_ROUND, _MIN_INTERVAL_SECONDS)
-            await asyncio.sleep(max(interval_seconds, response_seconds / _MAX_DUTY_CYCLE))
+            # One slow response is no sign of load: it may have spanned a pause of either process.
+            busy_seconds, previous_seconds = min(response_seconds, previous_seconds), response_seconds
+            await asyncio.sleep(max(interval_seconds, busy_seconds / _MAX_DUTY_CYCLE))
