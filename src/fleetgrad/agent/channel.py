@@ -42,6 +42,7 @@ _MAX_COUNTER = 2**32 - 1
 _MAX_RESTORED_COUNTER = _MAX_COUNTER // 2
 """Only a misused key takes the counter past this. With a new key it must start again, or it would run out."""
 _REJECTED_COOKIE_COUNT_FOR_PADDING = 2
+_ABSENCE_SECONDS = 1800.0
 _PERMANENT_REASONS = (RefusalReason.INCOMPATIBLE, RefusalReason.MALFORMED, RefusalReason.REVOKED)
 
 
@@ -93,6 +94,7 @@ class Channel:
         self._counter = 0
         self._cookie = EMPTY_COOKIE
         self._rejected_cookie_count = 0
+        self._last_reply_time = -math.inf
         # Requests that were in flight together fail together, and count as one event.
         self._counter_at_link_event = self._counter_at_cookie_event = 0
 
@@ -118,7 +120,9 @@ class Channel:
         reserved_bytes = _MAX_REPLY_SIZE_WITHOUT_PART + self._overhead.per_datagram
         if request.fetch is not None:
             reserved_bytes = request.fetch.part_count * self.max_part_bytes
-            if self.pads_fetches:
+            # After an absence the address has probably changed. Padding gets the first part with the cookie.
+            is_returning = self.link.is_slow and now > self._last_reply_time + _ABSENCE_SECONDS
+            if self.pads_fetches or is_returning:
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
             elif self._cookie == EMPTY_COOKIE:
                 plaintext = plaintext.ljust(_FIRST_FETCH_SIZE - REQUEST_OVERHEAD, b"\0")
@@ -157,7 +161,7 @@ class Channel:
         if part is not None and part.part_index in sent.received_parts:
             return None
         if not sent.received_parts:
-            sent.timeout_time = math.inf
+            sent.timeout_time, self._last_reply_time = math.inf, now
             if not sent.is_hedge:
                 self._update_link(sent, reply, now)
             self._update_cookie(sent, reply)

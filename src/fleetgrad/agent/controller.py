@@ -79,6 +79,7 @@ class Agent:
         """It may be in the past."""
         send_time = min(self._fetcher.next_send_time, self._submitter.next_send_time)
         send_time = max(send_time, self._channel.link.resume_time)
+        send_time = min(send_time, self._submitter.next_repeat_time)
         return min(send_time, self._submitter.next_gradient_time, self._channel.next_timeout_time)
 
     def get_metered_bytes(self, now: float) -> int:
@@ -102,6 +103,7 @@ class Agent:
         if now >= self._channel.link.resume_time:
             self._submitter.send_due_submissions(now)
             self._fetcher.send_due_requests(now)
+        self._submitter.repeat_due_submission(now)
         transmissions, self._sender.transmissions = self._sender.transmissions, []
         # The meter ages only through saves, so frequent restarts could otherwise keep it full for ever.
         is_save_due = now >= self._save_time + _OVER_BUDGET_SAVE_INTERVAL_SECONDS

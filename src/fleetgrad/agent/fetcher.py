@@ -15,6 +15,10 @@ _MAX_FETCH_INTERVAL_SECONDS = 3600.0
 _PARTS_PER_REFILL = 6
 """A gateway allows 8 replies per round, or per `_MAX_REFILL_SECONDS` if rounds are longer."""
 _MAX_REFILL_SECONDS = 30.0
+_BURST_PART_COUNT = 48
+"""Of the 64 replies that a gateway allows at once."""
+_MAX_REPEATED_PART_COUNT = 24
+"""On a slow link, a download of up to this many parts is requested twice, as one loss costs a round trip."""
 
 
 class Fetcher:
@@ -119,11 +123,23 @@ class Fetcher:
         parts = download.find_missing_range(now, self._sender.choose_part_count(now))
         if not parts:
             return
+        if self._link.is_slow and len(download.parts) < self._sender.choose_part_count(now):
+            # One request brings a whole newer version as soon as it would bring the missing parts.
+            download.expect_parts(range(len(download.parts)), now + self._link.timeout_seconds)
+            if now >= self._last_refetch_time + self._link.timeout_seconds:
+                self._refetch_time = self._last_refetch_time = now
+            return
         fetch = Fetch(download.base.version, download.target_version, parts.start, len(parts))
         if not self._sender.send_fetch(fetch, download.base, now):
             self._download_resume_time = now + BUDGET_RETRY_SECONDS
             return
         download.expect_parts(parts, now + self._link.timeout_seconds)
+        part_count, is_slow = len(parts), self._link.is_slow
+        if is_slow and len(download.parts) <= _MAX_REPEATED_PART_COUNT:
+            part_count += len(parts) * self._sender.repeat_fetch(fetch, download.base, now)
         # Requests leave at the gateway's rate limit, without waiting for replies.
-        refill_seconds = min(self._planner.round_seconds, _MAX_REFILL_SECONDS)
-        self._download_resume_time = now + refill_seconds * len(parts) / _PARTS_PER_REFILL
+        part_seconds = min(self._planner.round_seconds, _MAX_REFILL_SECONDS) / _PARTS_PER_REFILL
+        start_time = max(self._download_resume_time, now - is_slow * _BURST_PART_COUNT * part_seconds)
+        self._download_resume_time = start_time + part_count * part_seconds
+        if is_slow and not download.find_missing_range(now, 1):
+            self._fetch_latest(True, now)

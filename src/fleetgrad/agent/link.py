@@ -13,6 +13,7 @@ HEDGE_DELAY_SECONDS = 0.5
 """On a fast link, an unanswered fetch then goes to a second replica (journal/silent-failover.md)."""
 _MAX_QUEUEING_SECONDS = 15.0
 """What a reconnection storm can add to a sample."""
+_SLOW_ROUND_TRIP_SECONDS = 300.0
 _FAILURE_COUNT_FOR_OUTAGE = 3
 _PROVISIONAL_SAMPLE_COUNT = 3
 """The first samples may include the queues of a reconnection storm. A much lower one replaces them."""
@@ -25,6 +26,10 @@ class Link:
         self.deviation_seconds = 0.0
         self.resume_time = float("-inf")
         """Nothing is sent before this time."""
+        self.refusal_end_time = float("-inf")
+        """The part of `resume_time` that a gateway demanded. The rest is the agent's own backoff."""
+        self.first_failure_time = math.inf
+        """When the current series of failures began."""
         self._replica_count = replica_count
         self._stride = rng.choice([n for n in range(1, replica_count + 1) if math.gcd(n, replica_count) == 1])
         """A step that visits every replica before it repeats one."""
@@ -36,6 +41,11 @@ class Link:
     def has_outage(self) -> bool:
         """True while only small probes are worth their bytes."""
         return self._failure_count >= _FAILURE_COUNT_FOR_OUTAGE
+
+    @property
+    def is_slow(self) -> bool:
+        """True if saving a round trip is worth padded and repeated requests."""
+        return (self.round_trip_seconds or 0.0) >= _SLOW_ROUND_TRIP_SECONDS
 
     @property
     def has_other_replica(self) -> bool:
@@ -70,21 +80,27 @@ class Link:
     def record_success(self, replica_index: int, now: float) -> None:
         if self._failure_count:
             self.replica_index, self._failure_count = replica_index, 0
-        self.resume_time = min(self.resume_time, now)
+        self.resume_time, self.refusal_end_time = min(self.resume_time, now), min(self.refusal_end_time, now)
+        self.first_failure_time = math.inf
 
     def record_failure(self, now: float) -> None:
         """Leave the replica. From the second consecutive failure, also back off with jitter."""
+        self.first_failure_time = min(self.first_failure_time, now)
         if self.has_other_replica:
             self.replica_index = self.get_next_replica_index()
             if self.round_trip_seconds is None and not self._failure_count:
                 # Agents that started together must not all time out into the next replica together.
-                self.suspend_until(now + self._rng.uniform(0, _FIRST_RETRY_SPREAD_SECONDS))
+                self._back_off_until(now + self._rng.uniform(0, _FIRST_RETRY_SPREAD_SECONDS))
         if self._failure_count:
             backoff_seconds = min(3.0 ** min(self._failure_count, 8), _MAX_BACKOFF_SECONDS)
-            self.suspend_until(now + backoff_seconds * self._rng.uniform(0.5, 1.0))
+            self._back_off_until(now + backoff_seconds * self._rng.uniform(0.5, 1.0))
         self._failure_count += 1
 
     def suspend_until(self, time: float) -> None:
+        self.refusal_end_time = max(self.refusal_end_time, time)
+        self._back_off_until(time)
+
+    def _back_off_until(self, time: float) -> None:
         self.resume_time = max(self.resume_time, time)
 
     def get_next_replica_index(self) -> int:

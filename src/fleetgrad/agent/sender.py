@@ -14,6 +14,7 @@ BUDGET_RETRY_SECONDS = 60.0
 _SUBMISSION_SHARE = 1.0
 _FETCH_SHARE = 0.95
 _PACING_SHARE = 0.85
+_REPEATED_FETCH_SHARE = 0.6
 _HEDGE_PACING_SHARE = 0.15
 _PACING_SECONDS = 900.0
 _RESERVABLE_SHARE = 0.2
@@ -70,8 +71,12 @@ class Sender:
     def hedge_submission(self, submission: Submission, now: float) -> None:
         """Send `submission` to the next replica too, while the agent uses little of its budget."""
         if self._channel.link.has_other_replica and not self.is_over_pace(now, _HEDGE_PACING_SHARE):
-            request = Request(self._identity.spec.fingerprint, 0, submission=submission)
-            self._send_request(request, None, _PACING_SHARE, now, is_hedge=True)
+            self.repeat_submission(submission, now)
+
+    def repeat_submission(self, submission: Submission, now: float) -> None:
+        """Send a copy of `submission` whose loss counts as no failure."""
+        request = Request(self._identity.spec.fingerprint, 0, submission=submission)
+        self._send_request(request, None, _PACING_SHARE, now, is_hedge=True)
 
     def send_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> bool:
         """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
@@ -85,8 +90,12 @@ class Sender:
     def hedge_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> None:
         """Send `fetch` to the next replica too, if it is still unanswered."""
         if self._channel.link.has_other_replica and self._channel.find_awaited_fetch(fetch):
-            request = Request(self._identity.spec.fingerprint, 0, fetch=fetch)
-            self._send_request(request, base, _PACING_SHARE, now, is_hedge=True)
+            self.repeat_fetch(fetch, base, now)
+
+    def repeat_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> bool:
+        """Send a copy of `fetch` whose loss counts as no failure. Return False if the budget forbids it."""
+        request = Request(self._identity.spec.fingerprint, 0, fetch=fetch)
+        return self._send_request(request, base, _REPEATED_FETCH_SHARE, now, is_hedge=True)
 
     def _send_request(
         self,

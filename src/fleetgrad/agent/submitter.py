@@ -9,11 +9,9 @@ from fleetgrad.agent.outbox import Outbox, OutboxItem
 from fleetgrad.agent.planner import SlotPlanner
 from fleetgrad.agent.policy_sync import Policy, PolicySync
 from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
-from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import (
-    MAX_BLOCKS_PER_SUBMISSION,
-    MAX_GRADIENT_BYTES_PER_SUBMISSION,
+    ROW_WAIT_ROUNDS,
     Outcome,
     OutcomeCode,
     Schedule,
@@ -22,6 +20,10 @@ from fleetgrad.protocol.messages import (
 )
 
 _MAX_RETRANSMISSION_SECONDS = 1800.0
+_EXPECTED_PAUSE_ROUNDS = 3
+_REPEAT_INTERVAL_ROUNDS = 0.25
+_MAX_REPEATING_ROUND_TRIP_ROUNDS = 4
+"""On a slower link, a failure is too old to say anything about the coordinator's present state."""
 
 
 @dataclass(frozen=True)
@@ -34,16 +36,19 @@ class GradientRequest:
     """A gradient of an earlier policy may be submitted too, from this version on."""
 
 
-def select_blocks(spec: PolicySpec, schedule: Schedule, base_version: int, lag: int) -> tuple[int, ...]:
-    """Return the blocks to submit for a slot `lag` rounds after `base_version` was the head."""
-    rotation, max_lag = schedule.rotation_versions, schedule.max_version_lag
-    first = base_version // rotation  # still active if every round pauses
-    last = (base_version + min(lag + 1, max_lag)) // rotation  # an overdue round can add one more version
-    after_missed_slot = (base_version + min(lag + schedule.window_rounds, max_lag)) // rotation
-    last = max(last, min(after_missed_slot, first + 1))
-    max_count = min(MAX_GRADIENT_BYTES_PER_SUBMISSION // get_encoded_size(spec), MAX_BLOCKS_PER_SUBMISSION)
-    rotations = [first, *range(last, first, -1)][:max_count]
-    return tuple(sorted({index % spec.block_count for index in rotations}))
+def select_blocks(
+    spec: PolicySpec, schedule: Schedule, base_version: int, lag: int, is_paused: bool
+) -> tuple[int, ...]:
+    """Return the two likeliest blocks of a slot `lag` rounds after `base_version` was the head."""
+    expected, *alternatives = (
+        get_active_block(base_version + offset, schedule.rotation_versions, spec.block_count)
+        for offset in (
+            lag,
+            0 if is_paused else max(lag - _EXPECTED_PAUSE_ROUNDS, 0),
+            min(lag + schedule.window_rounds, schedule.max_version_lag),  # if it misses its slot
+        )
+    )
+    return tuple(sorted({expected, next((block for block in alternatives if block != expected), expected)}))
 
 
 class Submitter:
@@ -58,6 +63,14 @@ class Submitter:
         self._deferred_round: int | None = None
         """The slot that is due, but waits for a reply that makes a gradient possible."""
         self._first_sequence_after_skip = 0
+        self._previous_head = (0, 0)
+        """The version and the head round of the last gradient's policy."""
+        self._newest_sequence = 0
+        self._repeat_time = self._repeat_end_time = math.inf
+
+    @property
+    def next_repeat_time(self) -> float:
+        return max(self._repeat_time, self._link.first_failure_time, self._link.refusal_end_time)
 
     @property
     def next_gradient_time(self) -> float:
@@ -74,7 +87,7 @@ class Submitter:
         deadline = self._planner.next_submission
         if now < deadline.due_time:
             return None
-        request = self._create_gradient_request(deadline.slot_round)
+        request = self._create_gradient_request(deadline.slot_round, now)
         if request is None and now < deadline.last_time:
             self._deferred_round = deadline.slot_round
         else:
@@ -87,7 +100,29 @@ class Submitter:
     def add_gradient(self, request: GradientRequest, gradients: dict[int, bytes]) -> Submission:
         # On a slow link the query leaves before the submission's own reply arrives.
         query_time = self._planner.estimate_query_time(request.slot_round)
-        return self._outbox.add_submission(request.policy.version, gradients, request.slot_round, query_time)
+        submission = self._outbox.add_submission(
+            request.policy.version, gradients, request.slot_round, query_time
+        )
+        round_seconds, round_trip_seconds = self._planner.round_seconds, self._link.round_trip_seconds or 0.0
+        self._newest_sequence, self._repeat_time = submission.sequence, math.inf
+        if round_trip_seconds < _MAX_REPEATING_ROUND_TRIP_ROUNDS * round_seconds:
+            last_send_time = self._planner.estimate_close_time(request.slot_round) - round_trip_seconds / 2
+            self._repeat_time = last_send_time - _REPEAT_INTERVAL_ROUNDS * round_seconds
+            self._repeat_end_time = last_send_time + ROW_WAIT_ROUNDS * round_seconds
+        return submission
+
+    def repeat_due_submission(self, now: float) -> None:
+        """While requests fail, repeat the newest submission around its slot, regardless of the backoff.
+
+        A coordinator that returns from an outage then has the rows for a round within seconds.
+        """
+        if now < self.next_repeat_time:
+            return
+        item, self._repeat_time = self._outbox.items.get(self._newest_sequence), math.inf
+        if item is not None and item.target_round is not None and now <= self._repeat_end_time:
+            self._repeat_time = now + _REPEAT_INTERVAL_ROUNDS * self._planner.round_seconds
+            if item.last_sent_time < now:
+                self._sender.repeat_submission(item.submission, now)
 
     def send_due_submissions(self, now: float) -> None:
         if self._link.has_outage:
@@ -147,14 +182,24 @@ class Submitter:
         retry_arrival_time = now + self._link.timeout_seconds + (self._link.round_trip_seconds or 0.0) / 2
         return retry_arrival_time > self._planner.estimate_close_time(item.target_round)
 
-    def _create_gradient_request(self, slot_round: int) -> GradientRequest | None:
+    def _create_gradient_request(self, slot_round: int, now: float) -> GradientRequest | None:
         schedule, policy, head_round = self._planner.schedule, self._sync.installed, self._sync.head_round
         if schedule is None or policy is None or head_round is None:
             return None
         lag = max(slot_round - head_round, 0)  # a round adds at most one version
-        if lag > schedule.max_version_lag or self._link.has_outage or not self._outbox.has_capacity:
+        is_outage_new = now < self._link.first_failure_time + self._planner.round_seconds
+        if self._link.has_outage and not is_outage_new:
             return None
-        block_indexes = select_blocks(self._sync.spec, schedule, policy.version, lag)
+        if lag > schedule.max_version_lag or not self._outbox.has_capacity:
+            return None
+        (previous_version, previous_round), self._previous_head = (
+            self._previous_head,
+            (policy.version, head_round),
+        )
+        is_paused = (
+            not policy.version or 2 * (policy.version - previous_version) < head_round - previous_round
+        )
+        block_indexes = select_blocks(self._sync.spec, schedule, policy.version, lag, is_paused)
         min_base_version = max(policy.version + lag - schedule.max_version_lag, 0)
         return GradientRequest(policy, block_indexes, slot_round, min_base_version)
 

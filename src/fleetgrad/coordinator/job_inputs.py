@@ -31,9 +31,7 @@ from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.protocol.messages import MAX_GRADIENT_BYTES_PER_SUBMISSION
-
-_BLOCKS_AT_ROTATION = 2
+from fleetgrad.protocol.messages import MAX_BLOCKS_PER_SUBMISSION, MAX_GRADIENT_BYTES_PER_SUBMISSION
 
 logger = logging.getLogger(__name__)
 
@@ -82,7 +80,7 @@ def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) ->
 
 
 def _check_submission_size(spec: PolicySpec) -> None:
-    gradient_bytes = get_encoded_size(spec) * min(spec.block_count, _BLOCKS_AT_ROTATION)
+    gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
     if gradient_bytes > MAX_GRADIENT_BYTES_PER_SUBMISSION:
         raise InputError(
             f"a submission of {gradient_bytes} bytes exceeds the {MAX_GRADIENT_BYTES_PER_SUBMISSION} that "

@@ -119,6 +119,8 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
         agent_index = candidate.agent_index
         if agent_index in revoked or candidate.base_version > state.version:
             continue
+        if agent_index in rows and candidate.base_version >= state.min_base_version:
+            continue  # it has a later slot, in which another block may be active
         is_usable = candidate.base_version >= state.min_base_version and candidate.gradient
         if is_usable and agent_index not in quarantined:
             rows.setdefault(agent_index, candidate)

@@ -14,6 +14,7 @@ from aiohttp import web
 from prometheus_client import generate_latest
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.admin.device_queries import count_devices
 from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, TrainingEvent
 from fleetgrad.server.admin.events import EventHistory
@@ -107,7 +108,8 @@ class Monitor:
         return await self._collector.collect_status(self._follower.state, has_quorum)
 
     def _get_overdue_seconds(self) -> float:
-        return max(time.monotonic() - self._follower.clock.close_time, 0.0)
+        wait_seconds = ROW_WAIT_ROUNDS * get_round_wall_seconds(self._follower.state)
+        return max(time.monotonic() - self._follower.clock.close_time - wait_seconds, 0.0)
 
     async def _update_statistics(self) -> StatisticsSnapshot:
         async with self._statistics_lock:

@@ -20,6 +20,7 @@ from fleetgrad.coordinator.commit import (
 )
 from fleetgrad.coordinator.entries import Round
 from fleetgrad.errors import FleetgradError
+from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
 from fleetgrad.server.learner.mirror import PendingMirror
@@ -34,8 +35,6 @@ APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
 LATE_WAIT_SHARE = 0.1
 """Of a round: how much longer late gateways are awaited if the round would pause without them."""
-ROW_WAIT_SHARE = 0.8
-"""Of a round: how long after its due time a round with too few rows stays open."""
 _ROW_POLLS_PER_ROUND = 30
 _MIN_ROW_POLL_SECONDS = 0.1
 
@@ -162,7 +161,7 @@ class LearnerService:
             case WaitForRows(state):
                 round_seconds = get_round_wall_seconds(state)
                 wait_seconds = max(round_seconds / _ROW_POLLS_PER_ROUND, _MIN_ROW_POLL_SECONDS)
-                if time.monotonic() + wait_seconds > times.due_time + ROW_WAIT_SHARE * round_seconds:
+                if time.monotonic() + wait_seconds > times.due_time + ROW_WAIT_ROUNDS * round_seconds:
                     return False
                 self._worker.start_preparation(state)
                 return await asyncio.sleep(wait_seconds, True)

@@ -1,0 +1,46 @@
+"""Submitting through an outage of every replica, and through block rotations."""
+
+import pytest
+
+from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
+from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
+
+
+def run_until_before_slot(world, controller, lead_seconds):
+    world.run_for(HOUR)
+    slot_round = next(r for r in controller.replies[-1][1].schedule.slot_rounds if 30 * r > world.now + 60)
+    world.run_for(30 * (slot_round + 1) - lead_seconds - world.now)
+
+
+def list_submission_times(controller, start_time):
+    return [time for time, request in controller.requests if request.submission and time >= start_time]
+
+
+@pytest.mark.parametrize("delay_seconds", [0.05, 2, 15])
+def test_submission_is_repeated_while_its_round_waits_for_rows(delay_seconds):
+    world = World(SMALL_SPEC, min_window_rounds=24)
+    controller = Controller(world, delay_seconds=delay_seconds, jitter=0)
+    run_until_before_slot(world, controller, 60)
+    close_time, world.dead_replicas = world.now + 60, {0, 1, 2}
+    world.run_for(60 + 24 - delay_seconds)
+    arrival_offsets = [t + delay_seconds - close_time for t in list_submission_times(controller, 0)]
+    for start in (0, 8, 16):
+        assert any(start - 1 <= offset < start + 8 for offset in arrival_offsets)
+
+
+def test_repeats_respect_a_refusal():
+    world = World(SMALL_SPEC, min_window_rounds=24)
+    controller = Controller(world)
+    run_until_before_slot(world, controller, 25)
+    start_time, world.refusal_reason = world.now, RefusalReason.OVERLOADED
+    world.run_for(30)
+    assert list_submission_times(controller, start_time) == []
+
+
+@pytest.mark.parametrize("delay_seconds", [0.5, 200, 600])
+def test_rotation_shorter_than_the_lag_limit_costs_no_slot(delay_seconds):
+    world = World(SMALL_SPEC, rotation_versions=10)
+    controller = Controller(world, delay_seconds=delay_seconds)
+    world.run_for(4 * HOUR)
+    outcome_counts = controller.count_outcomes()
+    assert outcome_counts[OutcomeCode.APPLIED] >= max(35, 0.95 * outcome_counts.total())
