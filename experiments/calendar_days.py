@@ -107,7 +107,7 @@ def run_fleet(seed, directory):
             building.start_day(100 * seed + day)
         for hour in range(24):
             for index, site in enumerate(zip(buildings, controllers, strict=True)):
-                setpoints[index, hour] = run_hour(*site, training.policies[-1], hour).temperature
+                setpoints[index, hour] = run_hour(*site, training.policies[-1], hour).cooling
             for _ in range(VERSIONS_PER_DAY if hour == 0 else 0):
                 training.run_round(controllers)
         returns = np.array(list(map(CityBuilding.compute_returns, buildings, setpoints)))

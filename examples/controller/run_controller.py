@@ -27,12 +27,12 @@ FIRST_DATE = datetime.date(2026, 7, 1)
 
 
 class SimulatedBuilding:
-    def __init__(self, member_index=0):
-        self._task, self._members = BuildingTask(EnvironmentConfig()), np.array([member_index])
+    def __init__(self, member_index=0, task=None):
+        self._task, self._members = task or BuildingTask(EnvironmentConfig()), np.array([member_index])
         self._rng = np.random.default_rng(member_index)
         self.start_day(0)
         self.nameplate = self._problem.buildings.nameplate
-        self._state, self._load_ratio, self._power = self._problem.initial_state, 0.0, 0.0
+        self._state, self._ratios, self._power = self._problem.initial_state, np.zeros(3), 0.0
 
     def start_day(self, day):
         self._date = FIRST_DATE + datetime.timedelta(days=day)
@@ -47,30 +47,36 @@ class SimulatedBuilding:
 
     def read_sensors(self, hour):
         """A failed sensor gives NaN."""
+        indoor_temperature = self._rng.normal(self._state[0, 0], 0.3)
+        load_ratio, heating_ratio, backup_ratio = self._ratios * self._rng.normal(1, 0.1)
+        outdoor_temperature = self._problem.days.weather.temperature[hour, 0]
+        power = self._power * self._rng.normal(1, 0.05)
         return Readings(
-            indoor_temperature=self._rng.normal(self._state[0, 0], 0.3),
-            outdoor_temperature=self._problem.days.weather.temperature[hour, 0],
-            load_ratio=self._load_ratio * self._rng.normal(1, 0.1),
-            power=self._power * self._rng.normal(1, 0.05),
+            indoor_temperature, outdoor_temperature, load_ratio, power, heating_ratio, backup_ratio
         )
 
     def read_occupant_setpoint(self):
         """Return the temperature on the wall panel while the occupant overrides the schedule, else None."""
 
-    def hold_setpoint(self, hour, temperature):
+    def hold_setpoints(self, hour, setpoints):
         """Run the equipment for one hour."""
         model = self._problem.model
-        self._state, cooling = model.advance_state(hour, self._state, temperature)
-        self._load_ratio = (cooling / self.nameplate.cooling_capacity).item()
-        self._power = (cooling / model.coefficient_of_performance[hour]).item()
+        self._state, cooling = model.advance_state(hour, self._state, setpoints.cooling, setpoints.heating)
+        self._power = model.compute_power(cooling, hour).item()
+        self._ratios[:1] = cooling.clip(0) / self.nameplate.cooling_capacity
+        if model.heater:
+            limit = model.heater.heat_pump_limit[hour]
+            self._ratios[1:] = np.append(
+                -cooling / limit, (-cooling - limit) / self.nameplate.backup_capacity
+            ).clip(0, 1)
 
 
 def run_hour(building, controller, policy, hour):
-    setpoint = controller.choose_setpoint(
+    setpoints = controller.choose_setpoint(
         policy, building.read_plan(hour), hour, building.read_sensors(hour), building.read_occupant_setpoint()
     )
-    building.hold_setpoint(hour, setpoint.temperature)
-    return setpoint
+    building.hold_setpoints(hour, setpoints)
+    return setpoints
 
 
 def main():
@@ -83,7 +89,7 @@ def main():
     logging.basicConfig()
     identity = read_identity(arguments.provisioning_file)
     basis = BlockBasis(identity.spec)
-    building = SimulatedBuilding()
+    building = SimulatedBuilding(task=BuildingTask(EnvironmentConfig(heating=True)))
     controller = BuildingController(
         basis, building.nameplate, arguments.state_directory, min_setpoint=20, max_setpoint=29
     )

@@ -92,7 +92,7 @@ class HouseProcess(subprocess.Popen):
                 load_ratio=power / self._description["rated_power"],
                 power=power,
             )
-            self.run_hour(controller.choose_setpoint(policy, plan, hour, readings).temperature)
+            self.run_hour(controller.choose_setpoint(policy, plan, hour, readings).cooling)
 
     def compute_test_metrics(self):
         metrics = compute_daily_metrics(self.days, self.nameplate, self._results)

@@ -1,5 +1,6 @@
 import math
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -11,6 +12,7 @@ from fleetgrad.agent.building import BuildingController, Readings
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.buildings.fitting import create_nameplate_models
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
@@ -166,6 +168,33 @@ def test_gaps_and_overrides_are_no_fault(tmp_path, good_policy):
             site.building.read_occupant_setpoint = lambda hour=hour: 21.0 if hour > 19 else None
             assert (site.run_hour(good_policy, hour).origin == "occupant") == (hour > 19)
             assert site.controller.fault == DeviceFault.NONE
+
+
+def test_controller_heats_and_cools_within_its_limits(tmp_path):
+    task = create_task(load_scenario(Path("scenarios/year.toml")).environment)
+    basis, building = create_basis(CONFIG, task), SimulatedBuilding(1, task)
+    policy = Policy(1, create_initial_coefficients(CONFIG, basis, task))
+    low, high = building.nameplate.preferred_temperature.item() + np.array([-2.5, 2.5])
+    origins, readings = set(), []
+    for day in range(8):
+        controller = BuildingController(
+            basis, building.nameplate, tmp_path, min_setpoint=low, max_setpoint=high
+        )
+        building.start_day(day)
+        for hour in range(24):
+            cooling, heating, origin = run_hour(building, controller, policy, hour)
+            assert low - 1e-9 <= heating <= cooling - 0.999 <= high - 0.998
+            assert controller.fault == DeviceFault.NONE
+            origins.add(origin)
+            readings.append(building.read_sensors(hour))
+    assert "comfort_limit" in origins
+    assert min(Readings(*np.max(readings, axis=0))[2:]) > 0
+    assert controller.provide_gradient(SimpleNamespace(policy=policy)).values.any()
+    building.read_occupant_setpoint = lambda: 30.0
+    assert run_hour(building, controller, policy, 23).heating >= 29
+    with pytest.raises(InputError, match="heating_capacity=None"):
+        nameplate = replace(building.nameplate, heating_capacity=None)
+        BuildingController(basis, nameplate, tmp_path, min_setpoint=low, max_setpoint=high)
 
 
 def test_invalid_input_names_the_cause(tmp_path):

@@ -6,7 +6,7 @@ import pytest
 from scipy.integrate import solve_ivp
 
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig, SimulatorConfig
-from fleetgrad.envs.buildings.bound import solve_optimal_schedule
+from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
 from fleetgrad.envs.buildings.days import Events
 from fleetgrad.envs.buildings.observations import Observer
 from fleetgrad.envs.buildings.population import BUILDING_TYPES
@@ -79,7 +79,7 @@ def test_cooling_in_the_last_hour_is_credited_but_never_profitable():
     idle, cooled = (problem.advance_hour(23, problem.initial_state, np.full(400, a)) for a in (1.0, -1.0))
     loss = idle.reward - cooled.reward
     assert (loss > 0).all()
-    assert (loss < problem.cooling_prices[23] * (cooled.cooling - idle.cooling)).all()
+    assert (loss < problem.power_prices[23] * (cooled.power - idle.power)).all()
 
 
 def test_observations_do_not_reveal_an_event_before_its_announcement():
@@ -131,7 +131,8 @@ def test_bound_is_nearly_attained_and_never_exceeded(price_shift):
     drawn = TASK.create_problem("evaluation", INDEXES[:30], INDEXES[:30])
     days = replace(drawn.days, prices=drawn.days.prices + price_shift)
     problem = ControlProblem(drawn.buildings, days, drawn.initial_state, RewardConfig())
-    bounds, actions = solve_optimal_schedule(problem)
+    bounds, temperatures = solve_optimal_temperatures(problem)
+    actions = (temperatures - problem.buildings.nameplate.preferred_temperature) / 5
     assert (bounds - problem.compute_schedule_returns(actions)).mean() < 0.03
     rng = np.random.default_rng(0)
     for scale in np.geomspace(1e-4, 1, 100):

@@ -67,4 +67,4 @@ def test_fitted_model_does_not_depend_on_the_other_members_of_a_call():
 
 
 def test_default_schedule_is_the_tuned_one():
-    np.testing.assert_allclose(TUNED_SCHEDULE, TASK.tuned_baselines[1])
+    np.testing.assert_allclose(TUNED_SCHEDULE, TASK.tuned_baselines[1][0])

@@ -1,9 +1,13 @@
+from pathlib import Path
+
 import numpy as np
 import pytest
 from matplotlib.image import imread
 
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.envs.buildings.baselines import TUNED_ALL_YEAR_SCHEDULES
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.evaluation import evaluate_returns
@@ -11,6 +15,7 @@ from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.heads import MEAN_LIMIT
 from fleetgrad.reports.buildings import DayRecord, compare_records
 from fleetgrad.reports.evaluation import evaluate_policy, format_report
+from fleetgrad.reports.fleet_load import FleetLoad, simulate_fleet_load
 from fleetgrad.reports.plots import plot_report
 from fleetgrad.reports.statistics import compare_controllers
 
@@ -37,12 +42,14 @@ def test_returns_equal_those_of_training_and_stay_below_the_bound(report):
     assert total == pytest.approx(expected["policy"].sum())
 
 
-def test_policy_that_copies_the_thermostat_differs_in_no_metric():
-    ratio = TASK.tuned_baselines[0] / MEAN_LIMIT
+def test_policy_that_copies_the_thermostat_differs_only_if_it_explores():
+    ratio = TASK.tuned_baselines[0][0] / MEAN_LIMIT
     parameters = np.zeros(BASIS.spec.parameter_count, np.float32)
     parameters[-1] = ratio / np.sqrt(1 - ratio**2)
-    metrics = evaluate_policy(TASK, BASIS.spec, parameters, 50, include_bound=False).metrics
-    assert len(metrics) == 8
+    report = evaluate_policy(TASK, BASIS.spec, parameters, 50, include_bound=False)
+    assert report.exploration_metrics["discomfort_kelvin_hours"].differences["policy"].low > 0
+    metrics = report.metrics
+    assert len(metrics) == 10
     for comparison in metrics.values():
         change = comparison.differences["policy"]
         assert (change.low, change.high) == pytest.approx((0, 0), abs=1e-4)
@@ -68,6 +75,41 @@ def test_physical_metrics_add_up_to_the_return_and_select_the_right_hours():
     assert metrics["rebound_kw"].estimates["thermostat"].value == pytest.approx(
         np.mean([record.power[event[-1] + 1 : event[-1] + 3, row].mean() for row, event in hours.items()])
     )
+
+
+def test_fleet_peak_counts_only_coincident_load():
+    staggered = np.eye(24)[:, None]
+    peaks = FleetLoad(
+        {"thermostat": staggered, "policy": staggered[[0] * 24]}, np.array([False])
+    ).compare_peaks()
+    assert [value.value for value in peaks["fleet_peak_kw"].estimates.values()] == pytest.approx([1 / 24, 1])
+
+
+def test_common_days_share_their_weather_and_count_load_deferred_past_midnight():
+    def run_day(problem):
+        assert len(np.unique(problem.days.weather.temperature, axis=1).T) == len(TASK.list_common_days())
+        return problem.run_schedule(np.where(np.arange(24) < 18, 0.4, 1.0)[:, None])
+
+    load = simulate_fleet_load(TASK, {"policy": run_day}, 10).compute_profiles()["policy"].mean_kw
+    assert load[0] > 2 * load[3]
+
+
+def test_report_shows_the_new_peak_of_precooling(report):
+    assert report.metrics["fleet_peak_kw"].differences["precooling"].low > 0
+
+
+def test_all_year_report_has_both_seasons():
+    task = create_task(load_scenario(Path("scenarios/year.toml")).environment)
+    task.tuned_baselines = ([0.4, 0.4], TUNED_ALL_YEAR_SCHEDULES)
+    basis = create_basis(POLICY, task)
+    report = evaluate_policy(task, basis.spec, basis.initial_parameters, 20)
+    seasons = report.metrics_by_season
+    cooling, heating = (
+        seasons[name]["fleet_peak_kw"].estimates["thermostat"].value for name in ("cooling", "heating")
+    )
+    assert cooling < heating == pytest.approx(max(report.fleet_load_profiles["heating"]["thermostat"].max_kw))
+    assert sum(metrics["cost"].episode_count for metrics in seasons.values()) == 20
+    assert "On heating days" in format_report(report)
 
 
 def test_intervals_match_normal_theory_and_differences_are_paired():

@@ -5,6 +5,7 @@ import math
 from base64 import b64decode, b64encode
 from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,10 +13,13 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.sources import Gradient, TaskSource
 from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.agent.submitter import GradientRequest
-from fleetgrad.agent.thermostat import Setpoint, Thermostat
+from fleetgrad.agent.thermostat import Origin, Thermostat
+from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.baselines import Schedule, plan_schedule_actions, plan_tuned_precooling
 from fleetgrad.envs.buildings.days import HOUR_COUNT
+from fleetgrad.envs.buildings.observations import ALL_YEAR_OBSERVATION_SCHEMA
 from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.envs.buildings.problem import MIN_DEADBAND, SETPOINT_RANGE, compute_setpoints
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.day_records import (
     DayPlan,
@@ -39,12 +43,33 @@ from fleetgrad.policy.network import select_actions
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import DeviceFault
 
-__all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings"]
+__all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints"]
 
 LOG_DAY_COUNT = 28
 _EPISODE_COUNT = 4
 
 logger = logging.getLogger(__name__)
+
+
+class Setpoints(NamedTuple):
+    """In °C. Cool above `cooling` and heat below `heating`, which is None if the fleet only cools."""
+
+    cooling: float
+    heating: float | None
+    origin: Origin
+
+
+def _convert_nameplate(nameplate: Nameplate, has_heating: bool) -> Nameplate:
+    """Return a validated copy whose values have shape (1,). A fleet that only cools ignores the heating."""
+    arrays = {}
+    for name, value in vars(nameplate).items():
+        if has_heating or name not in ("heating_capacity", "backup_capacity"):
+            values = arrays[name] = np.array(value, np.float64, ndmin=1)
+            is_absent_backup = name == "backup_capacity" and values.tolist() == [0]
+            if not is_absent_backup and (values.shape != (1,) or not 0 < values[0] < math.inf):
+                suffix = ", or 0 without a resistance heater" if name == "backup_capacity" else ""
+                raise InputError(f"nameplate.{name}={value}; expected one positive number{suffix}")
+    return Nameplate(**arrays)
 
 
 class BuildingController:
@@ -53,7 +78,7 @@ class BuildingController:
     It never explores in the building: gradients come from the model.
 
     Args:
-        nameplate: With one positive number in each field.
+        nameplate: With one positive number in each field. Those for heating apply if the fleet heats.
         state_directory: Keeps the log and the best version. It may be that of `AgentRuntime`.
         min_setpoint, max_setpoint: Comfort limits in °C, which no policy or schedule can override.
         schedule: The fallback. It should be the job's `policy.initial_schedule`.
@@ -69,13 +94,23 @@ class BuildingController:
         max_setpoint: float,
         schedule: Schedule = plan_tuned_precooling,
     ) -> None:
-        arrays = {name: np.array(value, np.float64, ndmin=1) for name, value in vars(nameplate).items()}
-        for name, values in arrays.items():
-            if values.shape != (1,) or not 0 < values[0] < math.inf:
-                raise InputError(f"nameplate.{name}={getattr(nameplate, name)}; expected one positive number")
-        self._basis, self._nameplate, self._schedule = basis, Nameplate(**arrays), schedule
-        self._thermostat = Thermostat(
-            self._nameplate.preferred_temperature.item(), min_setpoint, max_setpoint
+        has_heating = basis.spec.observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA)
+        self._basis, self._nameplate, self._schedule = (
+            basis,
+            _convert_nameplate(nameplate, has_heating),
+            schedule,
+        )
+        preferred, deadband = self._nameplate.preferred_temperature.item(), MIN_DEADBAND * has_heating
+        if not min_setpoint + deadband <= preferred <= max_setpoint - deadband:
+            raise InputError(
+                f"min_setpoint={min_setpoint} and max_setpoint={max_setpoint} must be at least {deadband} K "
+                f"below and above nameplate.preferred_temperature={preferred}"
+            )
+        self._cooling_thermostat = Thermostat(
+            preferred, min_setpoint + deadband, max_setpoint, SETPOINT_RANGE
+        )
+        self._heating_thermostat = Thermostat(
+            preferred, min_setpoint, max_setpoint - deadband, -SETPOINT_RANGE
         )
         self._store = FileStore(state_directory)
         documents = filter(None, (self._store.read(f"day-{index}") for index in range(LOG_DAY_COUNT)))
@@ -97,13 +132,14 @@ class BuildingController:
         hour: int,
         readings: Readings,
         occupant_setpoint: float | None = None,
-    ) -> Setpoint:
-        """Log the readings, and return the setpoint for `hour`. A repeated call replaces the setpoint."""
+    ) -> Setpoints:
+        """Log the readings, and return the setpoints for `hour`. A repeated call replaces the setpoints."""
         if hour not in range(HOUR_COUNT):
             raise InputError(f"hour={hour} is not an integer from 0 to {HOUR_COUNT - 1}")
         ordinal = plan.date.toordinal()
         today = self._records.get(ordinal) or DayRecord(ordinal)
         today.apply_plan(plan, hour)
+        today.select_mode(self._nameplate)
         action = plan_schedule_actions(self._schedule, create_days([today]))[hour]
         self._records[ordinal] = today
         readings = readings.discard_invalid_values()
@@ -111,7 +147,8 @@ class BuildingController:
             self._record_readings(today, hour, readings)
         if ordinal != self._fitted_ordinal:
             self._start_day(today)
-        is_readable = math.isfinite(today.start_temperatures[hour] + readings.load_ratio)
+        ratios = (readings.load_ratio, readings.heating_ratio, readings.backup_ratio)
+        is_readable = math.isfinite(today.start_temperatures[hour] + sum(ratios))
         self._set_fault(self._model_fault if is_readable else DeviceFault.INVALID_SENSOR)
 
         acting_policy = self._choose_policy(policy) if policy and policy.may_act and not self.fault else None
@@ -120,12 +157,32 @@ class BuildingController:
             parameters = self._basis.reconstruct(acting_policy.coefficients)
             observations = today.compute_observations(self._nameplate, hour)
             action = np.asarray(select_actions(self._basis.spec, parameters, observations), np.float64)
-        setpoint = self._thermostat.choose_setpoint(action, occupant_setpoint)
-        if setpoint.origin == "policy" and not acting_policy:
-            setpoint = setpoint._replace(origin="fallback")
-        today.setpoints[hour] = setpoint.temperature
+        setpoints = self._limit_setpoints(today.is_heating, action, occupant_setpoint)
+        if setpoints.origin == "policy" and not acting_policy:
+            setpoints = setpoints._replace(origin="fallback")
+        today.setpoints[hour], today.heating_setpoints[hour] = setpoints.cooling, setpoints.heating
         self._save_record(today)
-        return setpoint
+        return setpoints
+
+    def _limit_setpoints(
+        self, is_heating: bool | None, action: FloatArray, occupant_setpoint: float | None
+    ) -> Setpoints:
+        thermostat = self._heating_thermostat if is_heating else self._cooling_thermostat
+        temperature, origin = thermostat.choose_setpoint(action, occupant_setpoint)
+        if is_heating is None:
+            return Setpoints(temperature, None, origin)
+        if origin == "occupant":  # the override applies in both directions, whatever the day's mode
+            cooling_setpoint = temperature + MIN_DEADBAND * is_heating
+            return Setpoints(cooling_setpoint, cooling_setpoint - MIN_DEADBAND, origin)
+        preferred = self._nameplate.preferred_temperature
+        limited_action = (temperature - preferred) / thermostat.action_range
+        cooling, heating = compute_setpoints(preferred, np.array([is_heating]), limited_action)
+        assert heating is not None
+        return Setpoints(
+            min(cooling.item(), self._cooling_thermostat.max_setpoint),
+            max(heating.item(), self._heating_thermostat.min_setpoint),
+            origin,
+        )
 
     def provide_gradient(self, request: GradientRequest) -> Gradient | None:
         """Train on the latest version, whichever version acts."""
@@ -145,7 +202,11 @@ class BuildingController:
         record = today if hour else self._records.get(today.ordinal - 1)
         if record and math.isfinite(record.setpoints[hour - 1]):
             record.end_temperatures[hour - 1] = readings.indoor_temperature
-            record.load_ratios[hour - 1], record.power[hour - 1] = readings.load_ratio, readings.power
+            outdoor_temperature = create_days([record]).weather.temperature[hour - 1]
+            record.load_ratios[hour - 1] = readings.compute_net_load_ratio(
+                self._nameplate, outdoor_temperature
+            )
+            record.power[hour - 1] = readings.power
             if record is not today:
                 self._save_record(record)
 

@@ -9,10 +9,12 @@ import numpy as np
 from fleetgrad.errors import InputError
 from fleetgrad.policy.heads import SampleArray
 
+Origin = Literal["occupant", "policy", "comfort_limit", "fallback"]
+
 
 class Setpoint(NamedTuple):
     temperature: float
-    origin: Literal["occupant", "policy", "comfort_limit", "fallback"]
+    origin: Origin
 
 
 @dataclass(frozen=True)
@@ -24,7 +26,7 @@ class Thermostat:
     min_setpoint: float
     max_setpoint: float
     action_range: float = 5.0
-    """The change of the setpoint, in K, for action 1. It must be that of the fleet's task."""
+    """The change of the setpoint, in K, for action 1. It is the task's, negated on a heating day."""
 
     def __post_init__(self) -> None:
         is_ordered = self.min_setpoint <= self.preferred_temperature <= self.max_setpoint

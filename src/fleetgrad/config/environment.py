@@ -18,13 +18,21 @@ Finite = Annotated[float, Meta(ge=-1e30, le=1e30)]
 
 
 class RewardConfig(Section, frozen=True):
-    """reward = -(cost_weight * cost + event_charge * event kWh + discomfort_weight * squared violation)."""
+    """The terms of the building task's reward, which docs/buildings.md defines."""
 
     cost_weight: Weight = 1.0
     event_charge: Weight = 0.75
     """Currency units per kWh used during a demand-response event, on top of the tariff."""
     discomfort_weight: Weight = 0.15
     """Currency units per squared kelvin outside the comfort band, per occupied hour and 150 m² of floor."""
+    peak_charge: Weight = 0.0
+    """Scales the convex charge on each building's power that keeps the fleet's peak down.
+
+    It is off by default, so that returns stay comparable with the benchmark. Set it for a real fleet, as
+    scenarios/year.toml does; journal/fleet-peak.md has its gain and its cost.
+    """
+    discomfort_limit: Weight | None = None
+    """K·h outside the comfort band that one building may have in a day."""
 
 
 class SimulatorConfig(Section, frozen=True):
@@ -87,6 +95,8 @@ class EnvironmentConfig(Section, frozen=True):
     reward: RewardConfig = RewardConfig()
     simulator: SimulatorConfig = SimulatorConfig()
     calendar: CalendarConfig | None = None
+    heating: bool | None = None
+    """Whether the heat pumps also heat. By default they do if the calendar has cold weather."""
 
     options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies it)
     """Keyword arguments of the environment's constructor."""
@@ -104,7 +114,7 @@ class EnvironmentConfig(Section, frozen=True):
         if self.seed >= 2**63:
             raise InputError(f"seed={self.seed} exceeds 2**63 - 1")
         for field in structs.fields(self)[2:]:
-            is_building_field = field.name in ("reward", "simulator", "calendar")
+            is_building_field = field.name in ("reward", "simulator", "calendar", "heating")
             is_set = getattr(self, field.name) not in (field.default, {})
             if is_set and is_building_field != (self.name == BUILDINGS):
                 raise InputError(f"{field.name} does not apply to the environment name={self.name!r}")

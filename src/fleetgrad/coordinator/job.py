@@ -65,7 +65,8 @@ def decode_probe(data: bytes) -> FloatArray:
 
 def create_device_settings(config: JobConfig, action_std: float) -> DeviceSettings:
     environment = config.environment
-    weights = astuple(environment.reward) if environment.name == BUILDINGS else ()
+    values = astuple(environment.reward) if environment.name == BUILDINGS else ()
+    weights = [value for value in values if value is not None]  # only the last one is optional
     return DeviceSettings(float(np.float32(action_std)), tuple(np.array(weights, np.float32).tolist()))
 
 

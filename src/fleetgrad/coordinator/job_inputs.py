@@ -22,6 +22,7 @@ from fleetgrad.coordinator.job import (
     list_job_changes,
 )
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
+from fleetgrad.envs.buildings.observations import ALL_YEAR_OBSERVATION_SCHEMA
 from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import find_probe_difference, run_probe
@@ -53,9 +54,13 @@ class LoadedJob(NamedTuple):
 
 
 def _apply_scaling(config: EnvironmentConfig, fields: list[ObservationField]) -> EnvironmentConfig:
-    """Make `fields` the default scaling, in place of the bounds that a Gymnasium environment has today."""
+    """Make `fields` the default scaling, in place of the bounds that a Gymnasium environment has today.
+
+    Buildings heat by default if `fields` has the observations for it, whatever the weather.
+    """
     if config.name == BUILDINGS:
-        return config
+        has_heating = len(fields) == len(ALL_YEAR_OBSERVATION_SCHEMA)
+        return replace(config, heating=has_heating) if config.heating is None else config
     return replace(
         config,
         observation_offset=config.observation_offset or tuple(field.offset for field in fields),
@@ -139,7 +144,14 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
     """Like `capture_job`, but keep the initial weights and the observation scaling of `current`."""
     check_job_changes(list_job_changes(Job(current.config, None), Job(config, None)))
     fields = list(current.inputs.observation_schema.values()) if current.inputs else []
-    calendar, task = _read_task(_apply_scaling(config.environment, fields), scales_by_samples=False)
+    environment = _apply_scaling(config.environment, fields)
+    calendar, task = _read_task(environment, scales_by_samples=False)
+    is_heating_expected = config.environment.heating is None and calendar and calendar.needs_heating
+    if is_heating_expected and not environment.heating and current.inputs is not None:
+        raise InputError(
+            "the calendar has cold weather, but this cluster's policy only cools; create a new cluster for "
+            "this scenario, or set environment.heating=false to train without heating"
+        )
     _check_dimensions(config, task, spec)
     if current.inputs is None:
         basis = create_basis(config.policy, task)

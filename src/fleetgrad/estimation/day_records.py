@@ -10,10 +10,11 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, Days, Events, Weather
+from fleetgrad.envs.buildings.days import HOUR_COUNT, Days, Events, Weather, select_heating_days
 from fleetgrad.envs.buildings.fitting import BuildingLog
 from fleetgrad.envs.buildings.observations import Observer
 from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.envs.buildings.thermal import compute_heating_limit
 from fleetgrad.errors import InputError
 
 _PLAN_RANGES = {
@@ -23,7 +24,7 @@ _PLAN_RANGES = {
     "is_event": (0, 1),
     "is_occupied": (0, 1),
 }
-_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4))
+_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4), (0, 2), (0, 2))
 
 
 class DayPlan(NamedTuple):
@@ -46,7 +47,20 @@ class Readings(NamedTuple):
     load_ratio: float
     """The past hour's cooling over the rated capacity. For one stage, it is about the share of run time."""
     power: float = math.nan
-    """The past hour's mean electric power of the heat pump, in kW, if it has a meter."""
+    """The past hour's mean electric power of the heat pump and its back-up, in kW, if they have a meter."""
+    heating_ratio: float = 0.0
+    """The heat pump's heating over its capacity in that weather. For one stage, the share of run time."""
+    backup_ratio: float = 0.0
+    """The resistance heater's output over its capacity."""
+
+    def compute_net_load_ratio(self, nameplate: Nameplate, outdoor_temperature: FloatArray) -> float:
+        """Return cooling minus heating, over the rated cooling capacity."""
+        heating = np.zeros(1)
+        if nameplate.heating_capacity is not None:
+            heating += self.heating_ratio * compute_heating_limit(nameplate, outdoor_temperature)
+        if nameplate.backup_capacity is not None:
+            heating += self.backup_ratio * nameplate.backup_capacity
+        return self.load_ratio - float((heating / nameplate.cooling_capacity).item())
 
     def discard_invalid_values(self) -> "Readings":
         """Return these readings with NaN in place of each value outside its physical range."""
@@ -67,6 +81,8 @@ class DayRecord:
     announcement_hour: int = HOUR_COUNT
     fault: int | None = None
     """A `DeviceFault`, once the day has been judged. The measurements of a faulty day are never used."""
+    is_heating: bool | None = None
+    """Decided by the day's first plan, so that a new forecast cannot reverse it. None without heating."""
     # The arrays of the latest `DayPlan`.
     outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
     irradiance: FloatArray = field(default_factory=_create_missing_hours)
@@ -77,6 +93,7 @@ class DayRecord:
     start_temperatures: FloatArray = field(default_factory=_create_missing_hours)
     measured_outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
     setpoints: FloatArray = field(default_factory=_create_missing_hours)
+    heating_setpoints: FloatArray = field(default_factory=_create_missing_hours)
     # Known at its end.
     end_temperatures: FloatArray = field(default_factory=_create_missing_hours)
     load_ratios: FloatArray = field(default_factory=_create_missing_hours)
@@ -103,6 +120,11 @@ class DayRecord:
         if self.is_event.any():
             self.announcement_hour = min(self.announcement_hour, hour)
 
+    def select_mode(self, nameplate: Nameplate) -> None:
+        if self.is_heating is None:
+            is_heating = select_heating_days(nameplate, create_days([self]).forecast)
+            self.is_heating = None if is_heating is None else bool(is_heating[0])
+
     def compute_observations(self, nameplate: Nameplate, hour: int) -> FloatArray:
         """Return the policy's input at the start of `hour`, with shape (1, observation_size)."""
         temperatures = _fill_gaps(self.start_temperatures[: hour + 1])[:, None]
@@ -123,7 +145,7 @@ def _fill_gaps(values: FloatArray) -> FloatArray:
 
 def stack_values(records: Sequence[DayRecord], name: str) -> FloatArray:
     """Return the field `name` with one column per record."""
-    return np.stack([getattr(record, name) for record in records], axis=-1, dtype=np.float64)
+    return np.stack([np.array(getattr(record, name), np.float64) for record in records], axis=-1)
 
 
 def create_days(records: Sequence[DayRecord]) -> Days:
@@ -136,15 +158,18 @@ def create_days(records: Sequence[DayRecord]) -> Days:
         prices=stack_values(records, "prices"),
         events=Events(stack_values(records, "is_event") > 0, stack_values(records, "announcement_hour")),
         is_occupied=stack_values(records, "is_occupied") > 0,
+        is_heating=None if records[-1].is_heating is None else stack_values(records, "is_heating") > 0,
     )
 
 
 def create_log(nameplate: Nameplate, records: Sequence[DayRecord]) -> BuildingLog:
     gaps = np.array([np.nan if record.fault else 0.0 for record in records])
+    heating_setpoints = np.stack([_fill_gaps(record.heating_setpoints) for record in records], axis=-1)
     return BuildingLog(
         days=create_days(records),
         setpoints=np.stack([_fill_gaps(record.setpoints) for record in records], axis=-1),
         indoor_temperatures=stack_values(records, "end_temperatures") + gaps,
         cooling=stack_values(records, "load_ratios") * nameplate.cooling_capacity + gaps,
         power=stack_values(records, "power"),
+        heating_setpoints=np.nan_to_num(heating_setpoints, nan=-np.inf),
     )

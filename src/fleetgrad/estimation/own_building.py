@@ -24,6 +24,8 @@ class Reward(NamedTuple):
     cost_weight: float = 1.0
     event_charge: float = 0.75
     discomfort_weight: float = 0.15
+    peak_charge: float = 0.0
+    discomfort_limit: float | None = None
 
 
 @dataclass(frozen=True)
@@ -47,21 +49,20 @@ class OwnBuildingTask:
         logged = select_rows(self.logged_days, day_indexes)
         weather = days.draw_forecast(logged.weather, derive_keys(keys, episode_seeds))
         is_logged = event_fractions * (day_count + _SYNTHETIC_EVENT_DAY_COUNT) < day_count
-        synthetic = days.draw_events(weather, keys, diversity=1.0)
+        synthetic = days.draw_events(weather, keys, diversity=1.0, has_heating=logged.is_heating is not None)
         events = days.Events(
             np.where(is_logged, logged.events.is_active, synthetic.is_active),
             np.where(is_logged, logged.events.announcement_hour, synthetic.announcement_hour),
         )
         rows = np.zeros_like(day_indexes)
         buildings = select_rows(self.models, rows).create_parameters(select_rows(self.nameplate, rows))
-        typical_temperature = self.nameplate.preferred_temperature[0] + days.TYPICAL_MIDNIGHT_OFFSET
-        temperatures = np.nan_to_num(self.midnight_temperatures[day_indexes], nan=typical_temperature)
-        return ControlProblem(
-            buildings,
-            replace(logged, weather=weather, forecast=days.draw_forecast(weather, keys), events=events),
-            days.draw_initial_state(temperatures, keys, diversity=1.0),
-            self.reward,
+        conditions = replace(
+            logged, weather=weather, forecast=days.draw_forecast(weather, keys), events=events
         )
+        state = days.draw_initial_state(
+            buildings, conditions, keys, 1.0, self.midnight_temperatures[day_indexes]
+        )
+        return ControlProblem(buildings, conditions, state, self.reward)
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray

@@ -1,5 +1,6 @@
 """The building task's results in physical units."""
 
+import copy
 from dataclasses import dataclass
 
 import numpy as np
@@ -27,17 +28,22 @@ class EventProfile:
 class DayRecord:
     """What one controller did on the days of `problem`. Hourly arrays have shape (24, rows).
 
-    Cost and energy include removing the heat that the building gained between the two midnights.
+    Cost and energy include restoring the heat that the building held at the first midnight.
     """
 
     def __init__(self, problem: ControlProblem, transitions: list[Transition]) -> None:
-        states, cooling, violations, _ = (np.array(values) for values in zip(*transitions, strict=True))
-        self.power = cooling / problem.model.coefficient_of_performance
+        states, _, self.power, violations, rewards, _ = map(np.array, zip(*transitions, strict=True))
+        self.returns = rewards.sum(axis=0)
         self.indoor_temperature = states[:, 0] - problem.buildings.nameplate.preferred_temperature
         self.discomfort = (violations * problem.occupied_hours).sum(axis=0)
         stored_heat = (problem.model.capacitances * (states[-1] - problem.initial_state)).sum(axis=0)
         self.cost = (self.power * problem.days.prices).sum(axis=0) + problem.stored_heat_price * stored_heat
         self.energy = self.power.sum(axis=0) + stored_heat / problem.stored_heat_efficiency
+
+    def select_rows(self, rows: BoolArray | slice) -> "DayRecord":
+        record = copy.copy(self)
+        vars(record).update({name: values[..., rows] for name, values in vars(self).items()})
+        return record
 
 
 def _compare_power(records: dict[str, DayRecord], is_selected: BoolArray) -> Comparison:
@@ -52,17 +58,24 @@ def _compare_power(records: dict[str, DayRecord], is_selected: BoolArray) -> Com
     )
 
 
-def compare_records(problem: ControlProblem, records: dict[str, DayRecord]) -> dict[str, Comparison]:
+def compare_records(
+    problem: ControlProblem, records: dict[str, DayRecord], rows: BoolArray | slice = slice(None)
+) -> dict[str, Comparison]:
     """Return the metrics per building and day. Event metrics are absent if no day has an event."""
+    records = {name: record.select_rows(rows) for name, record in records.items()}
     discomfort = {name: record.discomfort for name, record in records.items()}
     metrics = {
+        "return": compare_controllers({name: record.returns for name, record in records.items()}),
         "cost": compare_controllers({name: record.cost for name, record in records.items()}),
         "energy_kwh": compare_controllers({name: record.energy for name, record in records.items()}),
         "peak_kw": compare_controllers({name: record.power.max(axis=0) for name, record in records.items()}),
         "discomfort_kelvin_hours": compare_controllers(discomfort),
         "discomfort_p95_kelvin_hours": compare_controllers(discomfort, percentile=95),
     }
-    is_event = problem.days.events.is_active
+    if (limit := problem.reward.discomfort_limit) is not None:
+        excess = {name: np.maximum(values - limit, 0) for name, values in discomfort.items()}
+        metrics["excess_discomfort_kelvin_hours"] = compare_controllers(excess)
+    is_event = problem.days.events.is_active[:, rows]
     last_event_hour = np.maximum.accumulate(np.where(is_event, HOURS, -np.inf), axis=0)
     is_rebound = ~is_event & (HOURS - last_event_hour <= REBOUND_HOURS)
     for name, is_selected in (("event_kw", is_event), ("rebound_kw", is_rebound)):

@@ -1,22 +1,30 @@
 """Compares a policy with the task's baselines on the same held-out episodes."""
 
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.buildings.bound import solve_optimal_schedule
+from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
+from fleetgrad.envs.buildings.episodes import BuildingEpisodes
+from fleetgrad.envs.buildings.problem import ControlProblem, Transition
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.learning.evaluation import evaluate_returns
-from fleetgrad.policy.network import select_actions
+from fleetgrad.policy.heads import create_head
+from fleetgrad.policy.network import compute_activations, split_layers
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.reports.buildings import DayRecord, EventProfile, compare_records, compute_event_profile
+from fleetgrad.reports.fleet_load import Controller, LoadProfile, simulate_fleet_load
 from fleetgrad.reports.statistics import Comparison, compare_controllers
 
 MIN_EPISODE_COUNT = 10
 MAX_EPISODE_COUNT = 100_000
+_EPISODES_PER_FLEET_BUILDING = 10
+_FLEET_BUILDING_COUNT_RANGE = (MIN_EPISODE_COUNT, 1000)
 
 
 @dataclass(frozen=True)
@@ -24,9 +32,15 @@ class PolicyReport:
     """Controllers are `policy`, `thermostat` and, for buildings, `precooling` and `perfect_foresight`."""
 
     metrics: dict[str, Comparison]
-    """Always has `return`. Buildings add the metrics of `compare_records`."""
+    """Always has `return`. Buildings add the metrics of `compare_records` and `FleetLoad.compare_peaks`."""
     returns_by_group: dict[str, Comparison]
     event_profiles: dict[str, EventProfile] = field(default_factory=dict)
+    metrics_by_season: dict[str, dict[str, Comparison]] = field(default_factory=dict)
+    """For `cooling` and `heating` days, if there are both."""
+    fleet_load_profiles: dict[str, dict[str, LoadProfile]] = field(default_factory=dict)
+    """By season, then by controller."""
+    exploration_metrics: dict[str, Comparison] = field(default_factory=dict)
+    """Of `policy` in a building that applies the exploration noise, as it does under `Actor`."""
 
 
 def _compare_groups(task: Task, indexes: IntArray, returns: dict[str, FloatArray]) -> dict[str, Comparison]:
@@ -37,27 +51,58 @@ def _compare_groups(task: Task, indexes: IntArray, returns: dict[str, FloatArray
     }
 
 
+def create_controllers(task: BuildingTask, spec: PolicySpec, parameters: FloatArray) -> dict[str, Controller]:
+    def run_policy(problem: ControlProblem) -> list[Transition]:
+        episodes = BuildingEpisodes(problem)
+        compute_deployed_returns(spec, parameters, episodes, task.horizon)
+        return episodes.transitions
+
+    def run_baseline(name: str, problem: ControlProblem) -> list[Transition]:
+        return problem.run_schedule(task.plan_baseline_actions(problem.days)[name])
+
+    return {
+        "policy": run_policy,
+        **{name: partial(run_baseline, name) for name in ("thermostat", "precooling")},
+    }
+
+
 def _evaluate_buildings(
     task: BuildingTask, spec: PolicySpec, parameters: FloatArray, indexes: IntArray, include_bound: bool
 ) -> PolicyReport:
-    episodes = task.start_episodes("evaluation", indexes, indexes)
-    for _ in range(task.horizon):
-        episodes.step(select_actions(spec, parameters, episodes.get_observations()))
-    problem = episodes.problem
-    transitions = {"policy": episodes.transitions}
-    for name, actions in task.plan_baseline_actions(problem.days).items():
-        transitions[name] = problem.run_schedule(actions)
-    returns = {name: np.sum([step.reward for step in steps], axis=0) for name, steps in transitions.items()}
+    problem = task.create_problem("evaluation", indexes, indexes)
+    controllers = create_controllers(task, spec, parameters)
+    records = {name: DayRecord(problem, run_day(problem)) for name, run_day in controllers.items()}
     if include_bound:
-        returns["perfect_foresight"], actions = solve_optimal_schedule(problem)
-        transitions["perfect_foresight"] = problem.run_schedule(actions)
-    records = {name: DayRecord(problem, steps) for name, steps in transitions.items()}
+        bounds, temperatures = solve_optimal_temperatures(problem)
+        records["perfect_foresight"] = DayRecord(problem, problem.run_setpoints(temperatures, temperatures))
+        records["perfect_foresight"].returns = bounds
+    exploring = BuildingEpisodes(problem)
+    head, layers, rng = create_head(spec), split_layers(spec, parameters), np.random.default_rng(0)
+    for _ in range(task.horizon):
+        exploring.step(head.draw_samples(compute_activations(layers, exploring.get_observations())[-1], rng))
+    exploring_records = {
+        "policy": DayRecord(problem, exploring.transitions),
+        "thermostat": records["thermostat"],
+    }
+    building_count = np.clip(len(indexes) // _EPISODES_PER_FLEET_BUILDING, *_FLEET_BUILDING_COUNT_RANGE)
+    fleet_load = simulate_fleet_load(task, controllers, int(building_count))
     profiles = {name: compute_event_profile(problem, record) for name, record in records.items()}
-    return PolicyReport(
-        {"return": compare_controllers(returns), **compare_records(problem, records)},
-        _compare_groups(task, indexes, returns),
+    report = PolicyReport(
+        compare_records(problem, records) | fleet_load.compare_peaks(),
+        _compare_groups(task, indexes, {name: record.returns for name, record in records.items()}),
         profiles if problem.days.events.is_active.any() else {},
+        exploration_metrics=compare_records(problem, exploring_records),
     )
+    for season, is_heating in (("cooling", False), ("heating", True)):
+        rows = np.broadcast_to((problem.days.load_signs < 0) == is_heating, len(indexes))
+        season_load = fleet_load.select_days(fleet_load.is_heating == is_heating)
+        if has_days := len(season_load.is_heating) > 0:
+            report.fleet_load_profiles[season] = season_load.compute_profiles()
+        if has_days and 0 < rows.sum() < len(rows):
+            report.metrics_by_season[season] = (
+                compare_records(problem, records, rows) | season_load.compare_peaks()
+            )
+    return report
 
 
 def evaluate_policy(
@@ -86,13 +131,14 @@ def evaluate_policy(
 
 
 def _format_comparisons(heading: str, comparisons: dict[str, Comparison]) -> list[dict[str, str]]:
-    rows = []
+    rows, controllers = [], next(iter(comparisons.values())).estimates
     for name, comparison in comparisons.items():
         change = comparison.differences["policy"]
         interval = f"{change.low:+.2f}, {change.high:+.2f}"
         rows.append(
             {
                 heading: name,
+                **dict.fromkeys(controllers, ""),
                 **{controller: f"{value.value:.2f}" for controller, value in comparison.estimates.items()},
                 "change (95% CI)": f"{change.value:+.2f} ({interval})",
             }
@@ -100,9 +146,19 @@ def _format_comparisons(heading: str, comparisons: dict[str, Comparison]) -> lis
     return rows
 
 
+def _select_main_metrics(metrics: dict[str, Comparison]) -> dict[str, Comparison]:
+    names = ("return", "cost", "discomfort_kelvin_hours", "event_kw", "rebound_kw", "fleet_peak_kw")
+    return {name: metrics[name] for name in names if name in metrics}
+
+
 def format_report(report: PolicyReport) -> dict[str, list[dict[str, str]]]:
     """Return the report as tables of text, by title."""
     tables = {"Per episode; change is policy minus thermostat": _format_comparisons("metric", report.metrics)}
+    for season, metrics in report.metrics_by_season.items():
+        tables[f"On {season} days"] = _format_comparisons("metric", _select_main_metrics(metrics))
+    if report.exploration_metrics:
+        metrics = _select_main_metrics(report.exploration_metrics)
+        tables["If the policy explores in the building"] = _format_comparisons("metric", metrics)
     if len(report.returns_by_group) > 1:
         tables["Return by group"] = _format_comparisons("group", report.returns_by_group)
     return tables

@@ -1,6 +1,7 @@
 """Draws a `PolicyReport`."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from matplotlib.ticker import MultipleLocator
 from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH
 from fleetgrad.errors import InputError
 from fleetgrad.reports.evaluation import PolicyReport
+from fleetgrad.reports.fleet_load import LoadProfile
 from fleetgrad.reports.statistics import Comparison, Estimate
 
 _COLORS = {
@@ -24,6 +26,8 @@ _METRIC_TITLES = {
     "return": "Return per episode (higher is better)",
     "cost": "Energy cost per day",
     "event_kw": "Power during events (kW)",
+    "rebound_kw": "Power in the 2 hours after events (kW)",
+    "fleet_peak_kw": "Fleet peak (kW per building)",
     "discomfort_kelvin_hours": "Discomfort per day (K·h)",
     "discomfort_p95_kelvin_hours": "Discomfort, 95th percentile (K·h)",
 }
@@ -98,6 +102,21 @@ def _draw_temperature_profile(report: PolicyReport, axes: Axes) -> None:
     axes.legend(frameon=False, loc="lower right")
 
 
+def _draw_fleet_load(season: str, profiles: dict[str, LoadProfile], axes: Axes) -> None:
+    for name, profile in profiles.items():
+        axes.stairs(profile.max_kw, baseline=None, color=_COLORS[name], linewidth=1.6, label="highest")
+        axes.stairs(profile.mean_kw, baseline=None, color=_COLORS[name], linestyle=":", label="mean")
+    axes.legend(handles=axes.patches[:2], frameon=False, loc="lower right", ncols=2)
+    axes.xaxis.set_major_locator(MultipleLocator(6))
+    axes.set(title=f"Fleet on {season} days (kW per building)", xlabel="Hour of the day", ylim=(0, None))
+
+
+def _draw_exploration(report: PolicyReport, axes: Axes) -> None:
+    deployed, exploring = (m["discomfort_kelvin_hours"] for m in (report.metrics, report.exploration_metrics))
+    estimates = {"policy": deployed.estimates["policy"], "exploring_policy": exploring.estimates["policy"]}
+    _draw_metric("Discomfort if the building explores (K·h)", replace(deployed, estimates=estimates), axes)
+
+
 def _draw_learning_curve(
     report: PolicyReport, returns_by_hour: Sequence[tuple[float, float]], axes: Axes
 ) -> None:
@@ -124,6 +143,9 @@ def plot_report(
         panels[0] = partial(_draw_learning_curve, report, returns_by_hour)
     if report.event_profiles:
         panels += [partial(_draw_power_profile, report), partial(_draw_temperature_profile, report)]
+    panels += [partial(_draw_fleet_load, *item) for item in report.fleet_load_profiles.items()]
+    if report.exploration_metrics:
+        panels.append(partial(_draw_exploration, report))
     if len(report.returns_by_group) > 1:
         panels.append(partial(_draw_groups, report.returns_by_group))
 

@@ -1,5 +1,6 @@
 """Point estimates with 95% percentile-bootstrap confidence intervals."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -50,7 +51,23 @@ def compare_controllers(samples: dict[str, FloatArray], percentile: float | None
     for start in range(0, _RESAMPLE_COUNT, batch_size):
         shape = (min(batch_size, _RESAMPLE_COUNT - start), episode_count)
         batches.append(compute_statistic(rng.integers(episode_count, size=shape)))
-    statistics = dict(zip(samples, np.concatenate(batches, axis=1), strict=True))
+    return _create_comparison(episode_count, dict(zip(samples, np.concatenate(batches, axis=1), strict=True)))
+
+
+def compare_mean_statistics(
+    samples: dict[str, FloatArray], compute_statistics: Callable[[FloatArray], FloatArray]
+) -> Comparison:
+    """Estimate a function of the mean over the first axis. It takes one such mean per resample."""
+    count = len(samples["thermostat"])
+    draws = np.random.default_rng(0).multinomial(count, np.full(count, 1 / count), _RESAMPLE_COUNT)
+    weights = (np.vstack([np.ones(count), draws]) / count).astype(np.float32)
+    return _create_comparison(
+        count,
+        {name: compute_statistics(np.tensordot(weights, values, 1)) for name, values in samples.items()},
+    )
+
+
+def _create_comparison(episode_count: int, statistics: dict[str, FloatArray]) -> Comparison:
     return Comparison(
         episode_count,
         {name: _summarize_resamples(values) for name, values in statistics.items()},

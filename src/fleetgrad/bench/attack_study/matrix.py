@@ -103,6 +103,7 @@ VARIANTS = {
         for name in _OTHER_TASKS
     },
     **{f"{name}_unfiltered": Variant((_UNFILTERED,), scenario_name=name) for name in _OTHER_TASKS},
+    "year": Variant((), ("mixed", *_FAILOVER_ATTACKS), scenario_name="year"),
     "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", WORST_ATTACK), honest_seed_count=0),
     "first_rounds": Variant(_FIRST_ROUNDS),
     "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),

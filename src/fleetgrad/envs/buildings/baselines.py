@@ -1,6 +1,6 @@
 """Non-learning controllers, and their tuning."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -12,7 +12,10 @@ from fleetgrad.errors import InputError
 
 
 class PrecoolingSchedule(NamedTuple):
-    """A programmable thermostat that knows occupancy, the price peak and announced events."""
+    """A programmable thermostat that knows occupancy, the price peak and announced events.
+
+    Actions are mirrored on a heating day, so the same rules pre-heat.
+    """
 
     night_action: float = 0.2
     discount_action: float = -0.2
@@ -26,12 +29,21 @@ class PrecoolingSchedule(NamedTuple):
     peak_precooling_hours: float = 3
     event_precooling_hours: float = 6
     recovery_hours: float = 1
+    ramp_hours: float = 0
+    """The action falls by at most 1 in this time. It is tuned only if the reward has a `peak_charge`."""
 
 
 TUNED_SCHEDULE = PrecoolingSchedule(
     0.35625, -0.4125, 0.4125, 0.3125, 0.46875, 0.6875, -0.2, -0.41875, 0.25, 1, 8, 1
 )
 """The result of `tune_precooling` on the default fleet."""
+TUNED_ALL_YEAR_SCHEDULES = (
+    PrecoolingSchedule(0.39375, 0.2, 0.4125, 0.5, 0.45625, 0.65625, 0.275, 0.14375, 0.21875, 13, 12, 3, 5),
+    PrecoolingSchedule(0.40625, 0.35, 0.43125, 0.6625, 0.4625, 0.65, 0.05, 0.38125, 0.3375, 3, 8, 2, 7),
+)
+"""Its results on the cooling days and on the heating days of scenarios/year.toml."""
+_GRADUAL_SCHEDULE = PrecoolingSchedule(0.4, 0.1, 0.4, 0.4, 0.45, 0.65, 0.1, 0.1, 0.3, 2, 8, 2, 8)
+"""Where tuning starts under a peak charge. The default start ends in a worse local optimum there."""
 
 Schedule: TypeAlias = Callable[[Days], FloatArray]
 """Returns the actions for some days, with shape (24, rows)."""
@@ -72,14 +84,28 @@ def create_precooling_planner(days: Days) -> Callable[[PrecoolingSchedule], Floa
         ]
         conditions, actions = zip(*rules, strict=True)
         planned: FloatArray = np.select(conditions, actions, schedule.night_action)
+        if schedule.ramp_hours:
+            ramp = HOURS / schedule.ramp_hours
+            planned = np.maximum.accumulate(planned + ramp, axis=0) - ramp
         return planned
 
     return plan_actions
 
 
+def plan_seasonal_actions(days: Days, schedules: Sequence[PrecoolingSchedule]) -> FloatArray:
+    """Follow the first of `schedules` on cooling days, and the second on heating days."""
+    plan_actions = create_precooling_planner(days)
+    actions = plan_actions(schedules[0])
+    return (
+        actions if days.is_heating is None else np.where(days.is_heating, plan_actions(schedules[1]), actions)
+    )
+
+
 def plan_tuned_precooling(days: Days) -> FloatArray:
     """The default `Schedule`."""
-    return create_precooling_planner(days)(TUNED_SCHEDULE)
+    return plan_seasonal_actions(
+        days, [TUNED_SCHEDULE] if days.is_heating is None else TUNED_ALL_YEAR_SCHEDULES
+    )
 
 
 def plan_schedule_actions(schedule: Schedule, days: Days) -> FloatArray:
@@ -122,7 +148,8 @@ def tune_precooling(problem: ControlProblem) -> PrecoolingSchedule:
         best = max(range(17), key=compute_return) if is_duration else _search_action(compute_return)
         return schedule._replace(**{name: best})
 
-    schedule = PrecoolingSchedule()
+    schedule = _GRADUAL_SCHEDULE if problem.reward.peak_charge else PrecoolingSchedule()
     for name in PrecoolingSchedule._fields * 3:
-        schedule = tune_field(schedule, name)
+        if name != "ramp_hours" or problem.reward.peak_charge:
+            schedule = tune_field(schedule, name)
     return schedule

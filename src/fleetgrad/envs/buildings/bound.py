@@ -1,8 +1,10 @@
 """An upper bound on the return of any controller: a linear program with perfect foresight.
 
-The program chooses the cooling power directly, which includes everything a thermostat can do, and replaces
-the squared comfort violation by the maximum of its tangents, which never exceeds it. Both are relaxations.
+The program chooses the cooling and heating directly, which includes everything a thermostat can do, and
+replaces each square by the maximum of its tangents, which never exceeds it. Both are relaxations.
 """
+
+from typing import Any
 
 import numpy as np
 from scipy import sparse
@@ -10,9 +12,10 @@ from scipy.optimize import linprog
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, SETPOINT_RANGE, ControlProblem
+from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, ControlProblem
+from fleetgrad.envs.buildings.thermal import ThermalModel
 
-_TANGENT_POINTS = np.concatenate([[0.0], np.geomspace(0.04, 12, 15)])  # K
+_TANGENT_POINTS = np.concatenate([[0.0], np.geomspace(0.04, 12, 15)])  # K or kW
 # The maximum of the tangents is piecewise linear: slope 2 p around each point p, up to the midpoints.
 _SEGMENT_SLOPES = 2 * _TANGENT_POINTS
 _SEGMENT_WIDTHS = np.append(np.diff((_TANGENT_POINTS[:-1] + _TANGENT_POINTS[1:]) / 2, prepend=0), np.inf)
@@ -26,32 +29,64 @@ def _compute_impulse_responses(problem: ControlProblem) -> FloatArray:
     return np.array(responses)
 
 
-def solve_optimal_schedule(problem: ControlProblem) -> tuple[FloatArray, FloatArray]:
-    """Return each row's bound on the return, and the optimal actions, with shape (24, rows), unclipped."""
-    row_count = problem.initial_state.shape[1]
-    uncooled = problem.run_schedule(np.full((HOUR_COUNT, 1), np.inf))
-    uncooled_states = np.array([transition.state for transition in uncooled])
-    deviations = uncooled_states[:, 0] - problem.buildings.nameplate.preferred_temperature
-    responses = _compute_impulse_responses(problem)
-    cooling_prices = problem.cooling_prices - (problem.terminal_prices * responses[::-1]).sum(axis=1)
-    bounds = -(problem.terminal_prices * (uncooled_states[-1] - problem.initial_state)).sum(axis=0)
+def _list_equipment(model: ThermalModel) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return each kind of output's sign as cooling, its limit and its electricity per kWh of heat."""
+    outputs = [(1.0, model.cooling_limit, 1 / model.coefficient_of_performance)]
+    if heater := model.heater:
+        outputs += [
+            (-1.0, heater.heat_pump_limit, 1 / heater.coefficient_of_performance),
+            (-1.0, heater.total_limit - heater.heat_pump_limit, np.ones_like(heater.total_limit)),
+        ]
+    signs, limits, power_ratios = map(np.array, zip(*outputs, strict=True))
+    return signs, limits, power_ratios
 
-    # Variables: the cooling of each hour, then each hour's violation split into segments.
+
+def solve_optimal_temperatures(problem: ControlProblem) -> tuple[FloatArray, FloatArray]:
+    """Return each row's bound on the return, and the optimal indoor temperatures, with shape (24, rows)."""
+    row_count, reward = problem.initial_state.shape[1], problem.reward
+    passive = problem.run_setpoints(np.full((HOUR_COUNT, 1), np.inf), None)
+    passive_states = np.array([transition.state for transition in passive])
+    temperatures = passive_states[:, 0].copy()
+    deviations = temperatures - problem.buildings.nameplate.preferred_temperature
+    responses = _compute_impulse_responses(problem)
+    signs, output_limits, power_ratios = _list_equipment(problem.model)
+    terminal_credits = (problem.terminal_prices * responses[::-1]).sum(axis=1)
+    output_prices = problem.power_prices * power_ratios - signs[:, None, None] * terminal_credits
+    bounds = -(problem.terminal_prices * (passive_states[-1] - problem.initial_state)).sum(axis=0)
+
     lags = np.subtract.outer(np.arange(HOUR_COUNT), np.arange(HOUR_COUNT))
-    violation_sums = sparse.kron(np.vstack([np.eye(HOUR_COUNT)] * 2), np.ones((1, len(_SEGMENT_SLOPES))))
-    actions = np.empty((HOUR_COUNT, row_count))
+    segment_sums = sparse.kron(sparse.eye(HOUR_COUNT), -np.ones((1, len(_SEGMENT_SLOPES))), "coo")
+    violation_sums, widths = sparse.vstack([segment_sums] * 2), np.tile(_SEGMENT_WIDTHS, HOUR_COUNT)
     for row in range(row_count):
-        drops = np.tril(responses[lags, 0, row])
-        violation_prices = np.outer(problem.discomfort_prices[:, row], _SEGMENT_SLOPES)
-        limits = np.concatenate([problem.model.cooling_limit[:, row], np.tile(_SEGMENT_WIDTHS, HOUR_COUNT)])
+        # Variables: each hour's outputs, each hour's violation split into segments, then the optional terms.
+        drops = np.kron(signs, np.tril(responses[lags, 0, row]))
+        prices = [output_prices[..., row], np.outer(problem.discomfort_prices[:, row], _SEGMENT_SLOPES)]
+        limits = [output_limits[..., row], widths]
+        blocks: list[list[Any]] = [[np.vstack([-drops, drops]), violation_sums]]
+        right_sides = [COMFORT_HALF_WIDTH - deviations[:, row], COMFORT_HALF_WIDTH + deviations[:, row]]
+        if reward.discomfort_limit is not None:
+            weights = problem.occupied_hours[None, :, row].repeat(len(_SEGMENT_SLOPES), axis=1)
+            blocks = [[*blocks[0], None], [None, weights, -np.ones((1, 1))]]
+            prices.append(problem.excess_discomfort_prices[row])
+            limits.append(np.array(np.inf))
+            right_sides.append(np.array(reward.discomfort_limit))
+        if reward.peak_charge:
+            threshold, price = (values[row] for values in problem.peak_charge)
+            power = np.hstack([np.diag(ratios) for ratios in power_ratios[..., row]])
+            peak_blocks = [power, *[None] * len(blocks), segment_sums]
+            blocks = [*([*items, None] for items in blocks), peak_blocks]
+            prices.append(np.tile(price * _SEGMENT_SLOPES, HOUR_COUNT))
+            limits.append(widths)
+            right_sides.append(np.full(HOUR_COUNT, threshold))
+        upper_bounds = np.concatenate(limits, axis=None)
         solution = linprog(
-            np.concatenate([cooling_prices[:, row], violation_prices.ravel()]),
-            A_ub=sparse.hstack([np.vstack([-drops, drops]), -violation_sums]),
-            b_ub=COMFORT_HALF_WIDTH + np.concatenate([-deviations[:, row], deviations[:, row]]),
-            bounds=np.column_stack([np.zeros_like(limits), limits]),
+            np.concatenate(prices, axis=None),
+            A_ub=sparse.bmat(blocks),
+            b_ub=np.concatenate(right_sides, axis=None),
+            bounds=np.column_stack([np.zeros_like(upper_bounds), upper_bounds]),
         )
         if not solution.success:
             raise ArithmeticError(f"the linear program of row={row} failed: {solution.message}")
         bounds[row] -= solution.fun
-        actions[:, row] = (deviations[:, row] - drops @ solution.x[:HOUR_COUNT]) / SETPOINT_RANGE
-    return bounds, actions
+        temperatures[:, row] -= drops @ solution.x[: drops.shape[1]]
+    return bounds, temperatures

@@ -19,6 +19,8 @@ from fleetgrad.envs.buildings.weather_file import read_weather
 from fleetgrad.envs.hashing import Keys, draw_uniform
 from fleetgrad.envs.task import Population
 
+_MIN_SUMMER_DAY_TEMPERATURE, _MIN_SUMMER_MEAN_TEMPERATURE = 10, 18  # °C
+
 
 @dataclass(frozen=True)
 class Calendar:
@@ -46,14 +48,26 @@ class Calendar:
             Events(*(arrays[name] for name in Events._fields)) if "is_active" in arrays else None,
         )
 
-    def draw_days(
-        self, population: Population, episode_keys: Keys
-    ) -> tuple[Weather | None, FloatArray | None, Events | None]:
-        """Draw one day per key. Every fifth day is held out for the evaluation population."""
+    @property
+    def needs_heating(self) -> bool:
+        if self.weather is None:
+            return False
+        means = self.weather.temperature.mean(axis=0)
+        return bool(means.min() < _MIN_SUMMER_DAY_TEMPERATURE or means.mean() < _MIN_SUMMER_MEAN_TEMPERATURE)
+
+    def list_day_indexes(self, population: Population) -> IntArray:
+        """Every fifth day is held out for the evaluation population."""
         is_held_out = np.arange(1, self.day_count + 1) % MIN_CALENDAR_DAYS == 0
-        choices = np.flatnonzero(is_held_out == (population == "evaluation"))
-        fractions = np.abs(draw_uniform(episode_keys, 1, CALENDAR_STREAM)[0])
-        indexes = choices[(fractions * len(choices)).astype(np.intp) % len(choices)]
+        return np.flatnonzero(is_held_out == (population == "evaluation"))
+
+    def draw_day_indexes(self, population: Population, keys: Keys, offsets: IntArray | int = 0) -> IntArray:
+        """Draw one of the population's days per key, and advance by `offsets` of its days."""
+        choices = self.list_day_indexes(population)
+        fractions = np.abs(draw_uniform(keys, 1, CALENDAR_STREAM)[0])
+        indexes: IntArray = choices[((fractions * len(choices)).astype(np.intp) + offsets) % len(choices)]
+        return indexes
+
+    def select_days(self, indexes: IntArray) -> tuple[Weather | None, FloatArray | None, Events | None]:
         return (
             self.weather and Weather(*(values[:, indexes] for values in self.weather)),
             None if self.prices is None else self.prices[:, indexes],

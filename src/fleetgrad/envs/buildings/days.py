@@ -6,12 +6,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.envs.buildings.population import Buildings
+from fleetgrad.envs.buildings.population import BuildingParameters, Buildings, Nameplate
 from fleetgrad.envs.hashing import Keys, draw_uniform
 
 HOUR_COUNT = 24
 HOURS = np.arange(HOUR_COUNT, dtype=np.float64)[:, None]
-TYPICAL_MIDNIGHT_OFFSET = 1.2  # K above the preferred temperature
+_SUMMER_MIDNIGHT_OFFSET, _ALL_YEAR_MIDNIGHT_OFFSET = 1.2, 1.8  # K from the preferred temperature
+_TYPICAL_GAIN, _TYPICAL_APERTURE = 0.004, 0.025  # kW and m², per m² of floor
 
 # Streams of `draw_uniform`. Stream 0 of a member key is the building.
 TARIFF_STREAM, WEATHER_STREAM, EVENT_STREAM, OCCUPANCY_STREAM, FORECAST_STREAM, STATE_STREAM = range(1, 7)
@@ -35,6 +36,23 @@ class Days:
     prices: FloatArray  # currency units per kWh
     events: Events
     is_occupied: BoolArray
+    is_heating: BoolArray | None = None
+    """The result of `select_heating_days`, with shape (rows,)."""
+
+    @property
+    def load_signs(self) -> FloatArray | float:
+        """1 on a cooling day and -1 on a heating day, which mirrors actions and observed temperatures."""
+        return 1.0 if self.is_heating is None else np.where(self.is_heating, -1.0, 1.0)
+
+
+def select_heating_days(nameplate: Nameplate, forecast: Weather) -> BoolArray | None:
+    """Mark the days whose heat loss exceeds typical internal and solar gains. None without heating."""
+    if nameplate.heating_capacity is None:
+        return None
+    difference = nameplate.preferred_temperature - forecast.temperature.mean(axis=0)
+    gains = nameplate.floor_area * (_TYPICAL_GAIN + _TYPICAL_APERTURE * forecast.irradiance.mean(axis=0))
+    is_heating: BoolArray = nameplate.estimated_heat_loss * difference > gains
+    return is_heating
 
 
 def _select_hours(start_hour: FloatArray, hour_count: FloatArray) -> BoolArray:
@@ -80,11 +98,18 @@ def draw_prices(member_keys: Keys, mismatch: float, diversity: float) -> FloatAr
     return prices
 
 
-def draw_events(weather: Weather, episode_keys: Keys, diversity: float) -> Events:
-    """Draw at most one event of 2 to 4 hours, announced 3 to 12 hours ahead, more often on hot days."""
+def draw_events(weather: Weather, episode_keys: Keys, diversity: float, has_heating: bool = False) -> Events:
+    """Draw at most one event of 2 to 4 hours, announced 3 to 12 hours ahead, more often on hot days.
+
+    With `has_heating`, cold days also have more events, and theirs are in the morning.
+    """
     draws = draw_uniform(episode_keys, 4, EVENT_STREAM) * diversity
-    probability = np.clip(0.4 + 0.06 * (weather.temperature.max(axis=0) - 33.0), 0.1, 0.9)
-    start_hour = np.rint(16 + 2.5 * draws[0])
+    severity, start_hour = weather.temperature.max(axis=0) - 33.0, np.rint(16 + 2.5 * draws[0])
+    if has_heating:
+        cold_severity = -2.0 - weather.temperature.min(axis=0)
+        start_hour = np.where(cold_severity > severity, np.rint(6 + 1.5 * draws[0]), start_hour)
+        severity = np.maximum(severity, cold_severity)
+    probability = np.clip(0.4 + 0.06 * severity, 0.1, 0.9)
     hour_count = (3 + 1.5 * draws[1]) * ((draws[2] + 1) / 2 < probability)
     return Events(_select_hours(start_hour, hour_count), start_hour - np.rint(7.5 + 5 * draws[3]))
 
@@ -95,8 +120,29 @@ def draw_occupancy(buildings: Buildings, episode_keys: Keys, diversity: float) -
     return ~_select_hours(buildings.vacancy_start_hour + shift, buildings.vacancy_hours)
 
 
-def draw_initial_state(typical_temperature: FloatArray, episode_keys: Keys, diversity: float) -> FloatArray:
-    """Draw the (interior, envelope) temperatures at midnight, with shape (2, rows)."""
+def draw_initial_state(
+    buildings: BuildingParameters,
+    days: Days,
+    episode_keys: Keys,
+    diversity: float,
+    measured_temperatures: FloatArray | None = None,
+) -> FloatArray:
+    """Draw the (interior, envelope) temperatures at midnight, with shape (2, rows).
+
+    The interior is near `measured_temperatures` where those are not NaN, and otherwise near a typical value.
+    """
     draws = draw_uniform(episode_keys, 2, STATE_STREAM) * diversity
-    interior = typical_temperature + draws[0]
-    return np.array([interior, interior + 0.3 + 0.5 * draws[1]])
+    offset = (
+        _SUMMER_MIDNIGHT_OFFSET if days.is_heating is None else _ALL_YEAR_MIDNIGHT_OFFSET * days.load_signs
+    )
+    typical = buildings.nameplate.preferred_temperature + offset
+    if measured_temperatures is not None:
+        typical = np.where(np.isnan(measured_temperatures), typical, measured_temperatures)
+    interior = typical + draws[0]
+    envelope = interior + 0.3 + 0.5 * draws[1]
+    if days.is_heating is not None:  # in the steady state of a cold night, the envelope is several K colder
+        share = buildings.coupling_resistance / (
+            buildings.coupling_resistance + buildings.envelope_resistance
+        )
+        envelope += share * (days.weather.temperature[0] - interior)
+    return np.array([interior, envelope])

@@ -13,7 +13,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.envs.buildings.days import HOUR_COUNT, Days
 from fleetgrad.envs.buildings.population import BuildingParameters, Nameplate
-from fleetgrad.envs.buildings.thermal import ThermalModel, create_thermal_model
+from fleetgrad.envs.buildings.thermal import NOMINAL_CARNOT_FRACTION, ThermalModel, create_thermal_model
 
 Rows = TypeVar("Rows")
 
@@ -22,12 +22,12 @@ PRIOR_STD = 0.4
 TEMPERATURE_STD = 0.6  # K
 LOAD_RATIO_STD = 0.12
 """Of the cooling over the rated capacity."""
-_NOMINAL_CARNOT_FRACTION = 0.42
 _RESIDUAL_CORRELATION = 0.4
 """From one hour to the next: unmeasured heat gains last for hours."""
 _OUTLIER_RESIDUAL = 2.0
 """In standard deviations. Huber's loss is linear beyond it."""
 _WARM_UP_HOURS = 6
+_MAX_METERED_HEATING_RATIO = 0.8
 _MAX_STEP = 0.5
 _DIFFERENCE_STEP = 1e-5
 
@@ -40,8 +40,9 @@ class BuildingLog:
     """As the controller knew them: the irradiance of `days.weather` is a forecast."""
     setpoints: FloatArray  # °C, including the occupants' overrides
     indoor_temperatures: FloatArray  # °C, at the end of the hour
-    cooling: FloatArray  # kW of heat, estimated from the compressor's run time
+    cooling: FloatArray  # kW of heat, estimated from run times; negative for heating
     power: FloatArray  # kW of electricity
+    heating_setpoints: FloatArray | None = None
 
 
 class FittedModels(NamedTuple):
@@ -62,6 +63,8 @@ class FittedModels(NamedTuple):
 def select_rows(record: Rows, indexes: IntArray) -> Rows:
     """Index the last axis of every array in nested dataclasses and named tuples."""
     value = cast(Any, record)
+    if value is None:
+        return record
     if isinstance(value, np.ndarray):
         return cast(Rows, value.take(indexes, axis=-1))
     items = [getattr(value, field.name) for field in fields(value)] if is_dataclass(value) else value
@@ -73,18 +76,17 @@ def create_nameplate_models(nameplate: Nameplate) -> FittedModels:
     capacitance, resistance = nameplate.estimated_capacitance, 1 / nameplate.estimated_heat_loss
     area = nameplate.floor_area
     values = [0.15 * capacitance, 0.85 * capacitance, 100 / area, 1.4 * resistance, 2.5 * resistance]
-    return FittedModels(
-        np.log([*values, area / 40, area / 180]), np.full(len(area), _NOMINAL_CARNOT_FRACTION)
-    )
+    return FittedModels(np.log([*values, area / 40, area / 180]), np.full(len(area), NOMINAL_CARNOT_FRACTION))
 
 
 def simulate_days(
-    model: ThermalModel, state: FloatArray, setpoints: FloatArray
+    model: ThermalModel, state: FloatArray, setpoints: FloatArray, heating_setpoints: FloatArray | None
 ) -> tuple[FloatArray, FloatArray]:
     """Return the (indoor temperatures, cooling), with shape (2, 24, rows), and the final state."""
     outputs = np.empty((2, *setpoints.shape))
     for hour in range(HOUR_COUNT):
-        state, outputs[1, hour] = model.advance_state(hour, state, setpoints[hour])
+        heating = None if heating_setpoints is None else heating_setpoints[hour]
+        state, outputs[1, hour] = model.advance_state(hour, state, setpoints[hour], heating)
         outputs[0, hour] = state[0]
     return outputs, state
 
@@ -116,7 +118,9 @@ class _Replay:
         models = select_rows(models, self._building_indexes)
         models.log_parameters[:] += offsets.repeat(len(self._building_indexes) // variant_count, axis=1)
         model = create_thermal_model(models.create_parameters(self._nameplate), self._log.days)
-        errors, final_state = simulate_days(model, self._start_state, self._log.setpoints)
+        errors, final_state = simulate_days(
+            model, self._start_state, self._log.setpoints, self._log.heating_setpoints
+        )
         self._start_state = final_state[:, self._previous_rows]
         np.subtract(self._measurements, errors, out=errors)
         errors[0] /= TEMPERATURE_STD
@@ -131,11 +135,13 @@ def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
     building_count = len(nameplate.floor_area)
     daily = select_rows(nameplate, np.arange(building_count).repeat(log.power.shape[1] // building_count))
     model = create_thermal_model(create_nameplate_models(daily).create_parameters(daily), log.days)
-    powers = np.array([log.cooling / model.coefficient_of_performance, log.power])
+    powers = np.array([model.compute_power(log.cooling), log.power])
+    if model.heater:  # near the heat pump's limit, the meter may include the back-up
+        powers[:, -log.cooling > _MAX_METERED_HEATING_RATIO * model.heater.heat_pump_limit] = 0
     powers[:, np.isnan(powers).any(axis=0)] = 0
     hourly_powers = np.ascontiguousarray(powers.swapaxes(1, 2)).reshape(2, building_count, -1)
     nominal, metered = hourly_powers.sum(axis=2) + nameplate.cooling_capacity / 3
-    fractions: FloatArray = _NOMINAL_CARNOT_FRACTION * nominal / metered
+    fractions: FloatArray = NOMINAL_CARNOT_FRACTION * nominal / metered
     return fractions
 
 

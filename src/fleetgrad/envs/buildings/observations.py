@@ -5,6 +5,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
 from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.envs.buildings.thermal import compute_heating_limit
 from fleetgrad.envs.task import ObservationField
 
 _PRICE = ObservationField("price over the day's mean absolute price", 1.0, 0.7)
@@ -32,9 +33,32 @@ OBSERVATION_SCHEMA = {
     "estimated_capacitance": ObservationField("ln(Wh/K/m2)", 4.4, 0.4),
 }
 OBSERVATION_NAMES = tuple(OBSERVATION_SCHEMA)
+_MIRRORED_SCALING = {
+    "indoor_temperature": (1.0, 1.5),
+    "smoothed_indoor_temperature": (1.0, 1.5),
+    "previous_load_ratio": (0.3, 0.45),
+    "outdoor_temperature": (9.0, 10.0),
+    "outdoor_temperature_in_3h": (9.0, 10.0),
+    "maximum_outdoor_temperature": (14.0, 10.0),
+}
+ALL_YEAR_OBSERVATION_SCHEMA = {
+    **OBSERVATION_SCHEMA,
+    **{
+        name: ObservationField(f"{OBSERVATION_SCHEMA[name].description}; mirrored on a heating day", *scaling)
+        for name, scaling in _MIRRORED_SCALING.items()
+    },
+    "heating": ObservationField("1 on a heating day", 0.5, 0.5),
+    "heating_demand": ObservationField(
+        "estimated heat loss over the heat pump's limit, at least 0", 0.4, 0.5
+    ),
+    "maximum_heating_demand": ObservationField("the same at the day's lowest forecast", 0.6, 0.6),
+}
+"""With heating. Mirrored values are computed from negated temperature differences and negated cooling."""
 
-_OFFSETS = np.array([field.offset for field in OBSERVATION_SCHEMA.values()], np.float32)
-_SCALES = np.array([field.scale for field in OBSERVATION_SCHEMA.values()], np.float32)
+_SUMMER_SCALING, _ALL_YEAR_SCALING = (
+    np.array([(field.offset, field.scale) for field in schema.values()], np.float32).T.copy()
+    for schema in (OBSERVATION_SCHEMA, ALL_YEAR_OBSERVATION_SCHEMA)
+)
 _SENSOR_COUNT = 3
 _SMOOTHING_WEIGHT = 0.2
 
@@ -47,13 +71,22 @@ def _look_ahead(
     return [extended[lead : lead + HOUR_COUNT] for lead in lead_hours]
 
 
+def _estimate_heating_demand(nameplate: Nameplate, outdoor_temperature: FloatArray) -> FloatArray:
+    difference = np.maximum(nameplate.preferred_temperature - outdoor_temperature, 0)
+    loss: FloatArray = nameplate.estimated_heat_loss * difference
+    return loss / compute_heating_limit(nameplate, outdoor_temperature)
+
+
 class Observer:
     """Builds one day's observations. It has no access to the true building parameters."""
 
     def __init__(self, nameplate: Nameplate, days: Days, indoor_temperature: FloatArray) -> None:
         self._nameplate = nameplate
         preferred = nameplate.preferred_temperature
-        forecast_temperature = days.forecast.temperature - preferred
+        self._signs = signs = days.load_signs
+        self._signed_capacity = signs * nameplate.cooling_capacity
+        self._offsets, self._scales = _SUMMER_SCALING if days.is_heating is None else _ALL_YEAR_SCALING
+        forecast_temperature = signs * (days.forecast.temperature - preferred)
         relative_prices = days.prices / np.maximum(np.abs(days.prices).mean(axis=0), 1e-9)
         events = days.events.is_active.astype(np.float64)
         is_announced = days.events.announcement_hour <= HOURS
@@ -63,7 +96,7 @@ class Observer:
             np.sin(angle),
             np.cos(angle),
             HOURS,
-            days.weather.temperature - preferred,
+            signs * (days.weather.temperature - preferred),
             *_look_ahead(forecast_temperature, (3,)),
             forecast_temperature.max(axis=0),
             days.forecast.irradiance,
@@ -77,27 +110,34 @@ class Observer:
             np.log(nameplate.estimated_heat_loss * per_area),
             np.log(nameplate.estimated_capacitance * per_area),
         ]
-        self._values = np.empty((HOUR_COUNT, len(OBSERVATION_NAMES), len(preferred)), np.float32)
+        if days.is_heating is not None:
+            features += [
+                days.is_heating,
+                _estimate_heating_demand(nameplate, days.weather.temperature),
+                _estimate_heating_demand(nameplate, days.forecast.temperature.min(axis=0)),
+            ]
+        self._values = np.empty((HOUR_COUNT, len(self._scales), len(preferred)), np.float32)
         for index, feature in enumerate(features, _SENSOR_COUNT):
             self._values[:, index] = feature
-        self._indoor = self._smoothed_indoor = indoor_temperature - preferred
+        self._indoor = self._smoothed_indoor = signs * (indoor_temperature - preferred)
         self._load_ratio = np.zeros_like(preferred)
         self._smoothed_gradients = np.zeros_like(preferred)
 
     def record_hour(self, indoor_temperature: FloatArray, cooling: FloatArray) -> None:
         """Record the temperature at the end of an hour, in °C, and the hour's mean cooling, in kW of heat."""
-        self._indoor = indoor_temperature - self._nameplate.preferred_temperature
+        self._indoor = self._signs * (indoor_temperature - self._nameplate.preferred_temperature)
         change = self._indoor - self._smoothed_indoor
         self._smoothed_indoor = self._smoothed_indoor + _SMOOTHING_WEIGHT * change
-        self._load_ratio = cooling / self._nameplate.cooling_capacity
+        self._load_ratio = cooling / self._signed_capacity
 
     def backpropagate_hour(self, observation_gradients: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the gradients with respect to the arguments of `record_hour`. Call it last hour first."""
-        indoor, smoothed, load_ratio = (observation_gradients[:, :_SENSOR_COUNT] / _SCALES[:_SENSOR_COUNT]).T
+        scales = self._scales[:_SENSOR_COUNT]
+        indoor, smoothed, load_ratio = (observation_gradients[:, :_SENSOR_COUNT] / scales).T
         self._smoothed_gradients = (1 - _SMOOTHING_WEIGHT) * self._smoothed_gradients + smoothed
         return (
-            indoor + _SMOOTHING_WEIGHT * self._smoothed_gradients,
-            load_ratio / self._nameplate.cooling_capacity,
+            self._signs * (indoor + _SMOOTHING_WEIGHT * self._smoothed_gradients),
+            load_ratio / self._signed_capacity,
         )
 
     def get_unscaled_observations(self, hour: int) -> FloatArray:
@@ -108,6 +148,6 @@ class Observer:
 
     def get_observations(self, hour: int) -> FloatArray:
         observations = self.get_unscaled_observations(hour)
-        observations -= _OFFSETS
-        observations /= _SCALES
+        observations -= self._offsets
+        observations /= self._scales
         return observations

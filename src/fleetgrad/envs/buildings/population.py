@@ -41,6 +41,7 @@ _CUMULATIVE_SHARES = np.cumsum(_TYPE_TABLE[0])[:-1]
 
 _DESIGN_TEMPERATURE_DIFFERENCE = 12.0  # K
 _DESIGN_IRRADIANCE = 0.7  # kW/m²
+_BACKUP_TEMPERATURE_DIFFERENCE = 30.0  # K that the resistance heater can maintain alone
 
 
 @dataclass(frozen=True)
@@ -53,6 +54,8 @@ class Nameplate:
     cooling_capacity: FloatArray  # kW of heat at 35 °C outdoors
     estimated_heat_loss: FloatArray  # kW/K
     estimated_capacitance: FloatArray  # kWh/K
+    heating_capacity: FloatArray | None = None  # kW of heat at 8 °C outdoors; None if the fleet only cools
+    backup_capacity: FloatArray | None = None  # kW of resistance heating
 
 
 @dataclass(frozen=True)
@@ -81,7 +84,9 @@ class Buildings(BuildingParameters):
     vacancy_hours: FloatArray
 
 
-def draw_buildings(member_keys: Keys, mismatch: float, diversity: float) -> Buildings:
+def draw_buildings(
+    member_keys: Keys, mismatch: float, diversity: float, has_heating: bool = False
+) -> Buildings:
     """Draw one building per key: a type, a size, then an independent factor on each parameter.
 
     With `mismatch` above 0 the model omits the unusual types, underestimates how well the envelope stores
@@ -107,14 +112,17 @@ def draw_buildings(member_keys: Keys, mismatch: float, diversity: float) -> Buil
         heat_loss * _DESIGN_TEMPERATURE_DIFFERENCE + solar_aperture * _DESIGN_IRRADIANCE + occupied_gain
     )
     is_vacated = (draws[9] + 1) / 2 < typical.vacancy_probability
+    cooling_capacity = design_load * typical.sizing_factor * (1 + 0.15 * draws[11])
     return Buildings(
         nameplate=Nameplate(
             preferred_temperature=23.5 + draws[10],
             comfort_priority=4.0 ** draws[17],
             floor_area=typical.floor_area * size,
-            cooling_capacity=design_load * typical.sizing_factor * (1 + 0.15 * draws[11]),
+            cooling_capacity=cooling_capacity,
             estimated_heat_loss=heat_loss * factors[12],
             estimated_capacitance=(interior_capacitance + envelope_capacitance) * factors[13],
+            heating_capacity=cooling_capacity if has_heating else None,
+            backup_capacity=heat_loss * _BACKUP_TEMPERATURE_DIFFERENCE if has_heating else None,
         ),
         type_indexes=type_indexes,
         interior_capacitance=interior_capacitance * 0.6**mismatch,

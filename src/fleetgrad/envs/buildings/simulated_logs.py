@@ -9,7 +9,7 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
 from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, LOG_STREAM
 from fleetgrad.envs.buildings.fitting import BuildingLog, FittedModels, fit_models, select_rows, simulate_days
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem
+from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem, compute_setpoints
 from fleetgrad.envs.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
 
 LOG_DAY_COUNT = 7
@@ -43,8 +43,9 @@ def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
             (_GAP_PROBABILITY, draws[3:6]),
         )
     )
-    offsets = np.where(is_overridden, 3 * draws[6], SETPOINT_RANGE * plan_tuned_precooling(problem.days))
-    setpoints = problem.buildings.nameplate.preferred_temperature + offsets
+    actions = np.where(is_overridden, 3 * draws[6] / SETPOINT_RANGE, plan_tuned_precooling(problem.days))
+    preferred = problem.buildings.nameplate.preferred_temperature
+    setpoints, heating_setpoints = compute_setpoints(preferred, problem.days.is_heating, actions)
 
     for hour in range(1, HOUR_COUNT):
         gain_noise[hour] *= (1 - _GAIN_CORRELATION**2) ** 0.5
@@ -54,18 +55,19 @@ def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
     model = replace(model, forcing=model.forcing + model.cooling_response * gains[:, None])
     state = problem.initial_state
     for _ in range(day_count):  # pass n makes day n exact
-        (temperatures, cooling), final_state = simulate_days(model, state, setpoints)
+        (temperatures, cooling), final_state = simulate_days(model, state, setpoints, heating_setpoints)
         state = np.where(day_indexes == 0, problem.initial_state, np.roll(final_state, 1, axis=1))
 
     cooling_bias = 3**0.5 * _COOLING_BIAS * draw_uniform(member_keys, 1, LOG_STREAM).repeat(day_count)
     measurements = [
         temperatures + _TEMPERATURE_NOISE * temperature_noise,
         cooling * (1 + cooling_bias) * (1 + _COOLING_NOISE * cooling_noise),
-        cooling / model.coefficient_of_performance * (1 + _POWER_NOISE * power_noise),
+        model.compute_power(cooling) * (1 + _POWER_NOISE * power_noise),
     ]
     days = problem.days
     known_days = replace(days, weather=days.weather._replace(irradiance=days.forecast.irradiance))
-    return BuildingLog(known_days, setpoints, *np.where(is_missing, np.nan, measurements))
+    temperatures, cooling, power = np.where(is_missing, np.nan, measurements)
+    return BuildingLog(known_days, setpoints, temperatures, cooling, power, heating_setpoints)
 
 
 class FittedModelCache:

@@ -3,16 +3,17 @@
     C_i dT_i/dt = (T_e - T_i) / R_ie + (T_o - T_i) / R_io + gains + 0.4 solar - cooling
     C_e dT_e/dt = (T_i - T_e) / R_ie + (T_o - T_e) / R_eo + 0.6 solar
 
-Inputs are constant within an hour, so the hourly update is exact for any time constant.
+Negative cooling is heating. Inputs are constant within an hour, so the hourly update is exact.
 """
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.days import Days
-from fleetgrad.envs.buildings.population import BuildingParameters
+from fleetgrad.envs.buildings.population import BuildingParameters, Nameplate
 
 INTERIOR_SOLAR_SHARE = 0.4
 VACANT_GAIN_SHARE = 0.3
@@ -20,6 +21,18 @@ _RATING_TEMPERATURE = 35.0  # °C
 _EVAPORATOR_TEMPERATURE = 8.0  # °C
 _CONDENSER_APPROACH = 12.0  # K above outdoors
 _MINIMUM_LIFT = 20.0  # K
+NOMINAL_CARNOT_FRACTION = 0.42
+_HEATING_RATING_TEMPERATURE = 8.0  # °C
+_HEATING_CAPACITY_SLOPE = 0.02  # per K outdoors
+_SUPPLY_TEMPERATURE = 45.0  # °C
+
+
+class Heater(NamedTuple):
+    """The heat pump in reverse, and the resistance heater that supplies what it cannot. Shape (24, rows)."""
+
+    heat_pump_limit: FloatArray  # kW of heat
+    total_limit: FloatArray
+    coefficient_of_performance: FloatArray
 
 
 @dataclass(frozen=True)
@@ -35,19 +48,70 @@ class ThermalModel:
     capacitances: FloatArray  # (2, rows), kWh/K
     cooling_limit: FloatArray  # (24, rows)
     coefficient_of_performance: FloatArray  # (24, rows)
+    heater: Heater | None
 
     def advance_state(
-        self, hour: int, state: FloatArray, setpoints: FloatArray
+        self, hour: int, state: FloatArray, setpoints: FloatArray, heating_setpoints: FloatArray | None = None
     ) -> tuple[FloatArray, FloatArray]:
-        """Cool at the constant power that reaches the setpoint at the end of the hour, within capacity.
+        """Cool or heat at the constant rate that ends the hour between the setpoints, within capacity.
 
-        Return the next state and that power.
+        Return the next state and the cooling. `heating_setpoints` must not exceed the cooling `setpoints`.
         """
         state = self.transition[:, 0] * state[0] + self.transition[:, 1] * state[1] + self.forcing[hour]
         demand = (state[0] - setpoints) / self.cooling_response[0]
         cooling = np.minimum(np.maximum(demand, 0.0), self.cooling_limit[hour])
+        if self.heater and heating_setpoints is not None:
+            demand = (heating_setpoints - state[0]) / self.cooling_response[0]
+            cooling -= np.minimum(np.maximum(demand, 0.0), self.heater.total_limit[hour])
         state -= self.cooling_response * cooling
         return state, cooling
+
+    def compute_power(self, cooling: FloatArray, hour: int | slice = slice(None)) -> FloatArray:
+        """Return the electric power in kW, of one hour or of the whole day."""
+        power: FloatArray = cooling / self.coefficient_of_performance[hour]
+        if self.heater:
+            backup = np.maximum(-cooling - self.heater.heat_pump_limit[hour], 0.0)
+            heating_power = backup - (cooling + backup) / self.heater.coefficient_of_performance[hour]
+            power = np.maximum(power, heating_power)
+        return power
+
+    def compute_power_slopes(self, cooling: FloatArray, hour: int | slice = slice(None)) -> FloatArray:
+        """Return the derivative of `compute_power` with respect to `cooling`."""
+        slopes: FloatArray = 1 / self.coefficient_of_performance[hour]
+        if self.heater:
+            slopes = np.where(cooling < 0, -1 / self.heater.coefficient_of_performance[hour], slopes)
+            slopes[-cooling > self.heater.heat_pump_limit[hour]] = -1.0
+        return slopes
+
+    def compute_steady_cooling(self, interior_temperature: FloatArray) -> FloatArray:
+        """Return the cooling that would hold `interior_temperature` if each hour's weather lasted."""
+        (interior_decay, from_envelope), (from_interior, envelope_decay) = self.transition
+        weight = from_envelope / (1 - envelope_decay)
+        drift = (interior_decay - 1 + weight * from_interior) * interior_temperature
+        response = self.cooling_response[0] + weight * self.cooling_response[1]
+        cooling: FloatArray = (drift + self.forcing[:, 0] + weight * self.forcing[:, 1]) / response
+        return cooling
+
+
+def compute_heating_limit(nameplate: Nameplate, outdoor_temperature: FloatArray) -> FloatArray:
+    """Return the heat pump's heating capacity in kW."""
+    assert nameplate.heating_capacity is not None
+    factors = 1 + _HEATING_CAPACITY_SLOPE * (outdoor_temperature - _HEATING_RATING_TEMPERATURE)
+    limit: FloatArray = nameplate.heating_capacity * np.maximum(factors, 0.2)
+    return limit
+
+
+def _create_heater(buildings: BuildingParameters, outdoor: FloatArray) -> Heater:
+    """The efficiency is the air-source curve of Staffell et al. (2012), scaled by the unit's quality."""
+    outdoor = _HEATING_RATING_TEMPERATURE + buildings.lift_sensitivity * (
+        outdoor - _HEATING_RATING_TEMPERATURE
+    )
+    lift = np.clip(_SUPPLY_TEMPERATURE - outdoor, 15, 75)
+    efficiency = (6.81 + lift * (0.00063 * lift - 0.121)) * (
+        buildings.carnot_fraction / NOMINAL_CARNOT_FRACTION
+    )
+    limit, backup = compute_heating_limit(buildings.nameplate, outdoor), buildings.nameplate.backup_capacity
+    return Heater(limit, limit if backup is None else limit + backup, np.maximum(efficiency, 1.0))
 
 
 def _discretize(system: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -89,4 +153,5 @@ def create_thermal_model(buildings: BuildingParameters, days: Days) -> ThermalMo
         capacitances=capacitances,
         cooling_limit=buildings.nameplate.cooling_capacity * (1 - 0.01 * excess),
         coefficient_of_performance=buildings.carnot_fraction * carnot_limit,
+        heater=None if days.is_heating is None else _create_heater(buildings, outdoor),
     )

@@ -18,7 +18,6 @@ _HEADER_LINE_COUNT = 8
 # (field index, lowest, highest). The format marks missing values with 99.9 °C and 9999 Wh/m².
 _FIELDS = {"temp_air": (6, -70, 70), "ghi": (13, 0, 2000)}
 _MIN_FIELD_COUNT = 15  # one more than are read, so that a truncated value is noticed
-_MIN_DAY_TEMPERATURE, _MIN_MEAN_TEMPERATURE = 10, 18  # °C
 
 _Record = tuple[int, list[str]]
 """(line number, fields)."""
@@ -90,18 +89,6 @@ class _WeatherFile:
         )
 
 
-def _require_cooling_season(path: Path, temperature: FloatArray) -> None:
-    """Without heating, a cold day's lost heat would be reported as negative energy and cost."""
-    day_means = temperature.mean(axis=0)
-    if day_means.min() < _MIN_DAY_TEMPERATURE or day_means.mean() < _MIN_MEAN_TEMPERATURE:
-        raise InputError(
-            f"{path}: the buildings have cooling but no heating, and the mean temperature is "
-            f"{day_means.mean():.1f} °C, with {day_means.min():.1f} °C on the coldest day; choose first_day "
-            f"and last_day so that these are at least {_MIN_MEAN_TEMPERATURE} and {_MIN_DAY_TEMPERATURE} °C"
-        )
-
-
 def read_weather(path: Path, hour_starts: FloatArray) -> Weather:
     temperature, irradiance = np.vectorize(_WeatherFile(path).compute_means)(hour_starts)
-    _require_cooling_season(path, temperature)
     return Weather(temperature, irradiance / 1000)

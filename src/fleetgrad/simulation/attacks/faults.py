@@ -17,6 +17,7 @@ class _StuckSensorEpisodes(ForwardedEpisodes):
         self._sensor_count, self._reading = sensor_count, reading
         if isinstance(episodes, BuildingEpisodes):
             episodes.problem.discomfort_prices = 0 * episodes.problem.discomfort_prices
+            episodes.problem.excess_discomfort_prices = 0 * episodes.problem.excess_discomfort_prices
 
     def get_observations(self) -> FloatArray:
         observations = self._episodes.get_observations().copy()

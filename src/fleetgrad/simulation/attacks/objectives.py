@@ -35,9 +35,10 @@ class WrongReward(Attack):
             )
         problem = episodes.problem
         factors = np.where(problem.days.events.is_active, self.event_factor, self.cost_factor)
-        problem.cooling_prices = factors * problem.cooling_prices
+        problem.power_prices = factors * problem.power_prices
         problem.terminal_prices = self.cost_factor * problem.terminal_prices
         problem.discomfort_prices = self.discomfort_factor * problem.discomfort_prices
+        problem.excess_discomfort_prices = self.discomfort_factor * problem.excess_discomfort_prices
         return episodes
 
     def wrap_task(self, task: Task) -> Task:
