@@ -91,6 +91,15 @@ def test_overdue_round_does_not_shift_the_announced_clock():
     assert (schedule.round_index, schedule.remaining_milliseconds, schedule.slot_rounds[0]) == (3, 20_000, 3)
 
 
+def test_agent_that_connects_while_its_round_waits_is_asked_to_submit_at_once():
+    coordinator = Coordinator(40, min_window_rounds=8, max_window_rounds=8)
+    client = next(c for c in coordinator.clients if c.request()[0].schedule.slot_rounds[0] == 0)
+    coordinator.now, coordinator.gateways[0].round_close_time = 35.0, 30.0
+    assert client.request()[0].schedule.slot_rounds[0] == 1
+    assert client.submit(client.create_submission()).value == 0
+    assert client.request()[0].schedule.slot_rounds[0] >= 8
+
+
 def test_round_of_an_earlier_release_is_followed_by_the_windows_that_it_announced():
     coordinator = Coordinator(min_window_rounds=5, max_window_rounds=9, max_version_lag=10)
     coordinator.commit(replace(close_round(coordinator.archive, coordinator.learner, []), forecast=None))

@@ -290,6 +290,10 @@ class Gateway:
         windows = list_windows(self._committed.state.window, planned_rounds, count + MAX_OVERDUE_ROUNDS)
         return [window for window in windows if window.last_round >= round_index][:count]
 
+    def _is_row_missing(self, agent_index: int) -> bool:
+        span = self._committed.state.slot_span
+        return not self.pending.list_sequences(agent_index) and self._slots.has_slot(agent_index, span)
+
     def _create_schedule(self, session: Session, now: float) -> Schedule:
         state = self._committed.state
         config = state.config
@@ -300,6 +304,9 @@ class Gateway:
         round_index = state.round_index + overdue_rounds
         windows = self._get_windows(state.head_index, round_index)
         slot_rounds = self._slots.list_slot_rounds(session.agent_index, windows, round_index)
+        if overdue_rounds == 1 and slot_rounds[0] > round_index and self._is_row_missing(session.agent_index):
+            # A submission that aims at the next round arrives while the open one still waits for rows.
+            slot_rounds = [round_index, *slot_rounds[:-1]]
         return Schedule(
             round_index,
             round(config.round_seconds * 1000),
