@@ -5,10 +5,12 @@ INSTALLED := .venv/.installed
 MAINTAINED_ETCD := build/etcd/etcd
 PROMTOOL := build/prometheus/usr/bin/promtool
 
-# $(call run_pytest,N) uses one worker for every N cores, and at least two.
-run_pytest = $(BIN)/pytest --numprocesses $$(($$(nproc) < 2 * $(1) ? 2 : $$(nproc) / $(1))) --maxprocesses 8
+# $(call run_pytest,BIN,N) starts one worker for every N cores, and at least two, each in its own network.
+run_pytest = $(1)/pytest --dist worksteal \
+	--tx "$$(($$(nproc) < 2 * $(2) ? 2 : $$(nproc) / $(2)))*popen//python=tests/in-private-network.sh $(1)/python"
 
-.PHONY: demo test fault-test recovery-test campaign-test maintained-etcd-test lower-bounds-test alert-test lint lock
+.PHONY: demo test unit-test fault-test recovery-test campaign-test maintained-etcd-test lower-bounds-test
+.PHONY: alert-test default-etcd lint lock
 
 demo: $(INSTALLED)
 	$(BIN)/fleetgrad demo
@@ -16,23 +18,26 @@ demo: $(INSTALLED)
 test: $(INSTALLED)
 	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
 
+unit-test: $(INSTALLED)
+	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 6 --dist worksteal -m 'not (fault or cluster)'
+
 fault-test: recovery-test campaign-test
 
-recovery-test: $(INSTALLED)
-	$(call run_pytest,6) --dist worksteal -m 'fault and not campaign'
+recovery-test: default-etcd
+	$(call run_pytest,$(BIN),5) -m '(fault or cluster) and not campaign'
 
-campaign-test: $(INSTALLED)
-	$(BIN)/pytest --numprocesses $$(($$(nproc) / 5)) --dist worksteal -m campaign
+campaign-test: default-etcd
+	$(BIN)/pytest --numprocesses $$(($$(nproc) / 6)) --dist worksteal -m campaign
 
 maintained-etcd-test: $(INSTALLED) $(MAINTAINED_ETCD)
-	PATH="$(abspath $(dir $(MAINTAINED_ETCD))):$$PATH" $(call run_pytest,8) --dist worksteal -m cluster
+	PATH="$(abspath $(dir $(MAINTAINED_ETCD))):$$PATH" $(call run_pytest,$(BIN),6) -m cluster
 
 # The tests that exercise libraries, on the oldest version that pyproject.toml allows of each direct dependency.
-lower-bounds-test: $(INSTALLED)
+lower-bounds-test: default-etcd
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/lower-bounds
 	$(BIN)/uv pip install --quiet --compile-bytecode --python build/lower-bounds --resolution lowest-direct \
 		--editable '.[onnx]' $$(grep -E '^(hypothesis|onnxruntime|pytest)' requirements.lock)
-	build/lower-bounds/bin/pytest tests/cli tests/config tests/envs tests/protocol tests/reports \
+	$(call run_pytest,build/lower-bounds/bin,8) tests/cli tests/config tests/envs tests/protocol tests/reports \
 		tests/server/test_commands.py tests/server/test_transports.py
 
 alert-test: $(PROMTOOL)
@@ -47,6 +52,9 @@ lint: $(INSTALLED)
 lock: $(INSTALLED)
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --extra dev --no-annotate --no-header \
 		--output-file requirements.lock pyproject.toml
+
+default-etcd: $(INSTALLED)
+	$(BIN)/python -c 'import asyncio, fleetgrad.storage.etcd_binary as m; asyncio.run(m.find_etcd_binary())'
 
 $(MAINTAINED_ETCD):
 	deploy/install-etcd.sh $(dir $@)

@@ -11,7 +11,7 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.cluster.addresses import assign_addresses
 from fleetgrad.server.cluster.archiver_client import ArchiveStatus
 from fleetgrad.server.cluster.maintenance import compute_trim_index
-from fleetgrad.server.cluster.markers import Marker, MarkerStore, Progress
+from fleetgrad.server.cluster.markers import Marker, MarkerStore, RaftProgress
 from fleetgrad.server.cluster.recovery import Action, decide_start
 from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole, ReplicaReport
 from fleetgrad.server.cluster.verification import classify_database
@@ -32,12 +32,12 @@ def decide_action(own, *peers):
 def test_intact_disk_resumes_once_a_majority_answers():
     assert decide_action(create_report("a")) is Action.WAIT
     assert (
-        decide_action(create_report("a"), create_report("b", progress={"a": Progress(2, 10)}))
+        decide_action(create_report("a"), create_report("b", progress={"a": RaftProgress(2, 10)}))
         is Action.RESUME
     )
 
 
-@pytest.mark.parametrize("record", [Progress(2, 11), Progress(3, 10)])
+@pytest.mark.parametrize("record", [RaftProgress(2, 11), RaftProgress(3, 10)])
 def test_disk_behind_any_record_rejoins_only_through_a_quorum(record):
     for own, peer in (
         (create_report("a", progress={"a": record}), create_report("b")),
@@ -64,19 +64,19 @@ def test_cluster_is_created_only_by_all_replicas_with_equal_archives_and_no_hist
     assert decide_action(a, b, c) is Action.CREATE
     assert decide_action(a, b) is Action.WAIT
     assert decide_action(a, b, replace(c, archive=replace(ARCHIVE, head_hash=b"other"))) is Action.WAIT
-    assert decide_action(a, b, create_report("c", None, progress={"b": Progress(2, 10)})) is Action.WAIT
+    assert decide_action(a, b, create_report("c", None, progress={"b": RaftProgress(2, 10)})) is Action.WAIT
 
 
 def test_founding_disk_may_create_its_member_once():
     own = create_report("a", None)
     assert decide_action(own, create_report("b", founding_disk_ids=["a", "b", "c"])) is Action.CREATE
     assert decide_action(own, create_report("b", founding_disk_ids=["x", "b", "c"])) is Action.WAIT
-    peer = create_report("b", founding_disk_ids=["a", "b", "c"], progress={"a": Progress(2, 3)})
+    peer = create_report("b", founding_disk_ids=["a", "b", "c"], progress={"a": RaftProgress(2, 3)})
     assert decide_action(own, peer) is Action.WAIT
 
 
 def test_suspect_disks_are_not_reinstated_below_a_recorded_commit():
-    reports = [create_report(name, defect="copied", progress={"a": Progress(2, 11)}) for name in "abc"]
+    reports = [create_report(name, defect="copied", progress={"a": RaftProgress(2, 11)}) for name in "abc"]
     decision = decide_start(reports[2], reports[:2], 3)
     assert decision.action is Action.WAIT
     assert "commit_index=11" in decision.reason
@@ -110,7 +110,7 @@ def test_reinstatement_starts_exactly_a_majority_that_holds_the_highest_log(disk
     reports = {
         str(index): ReplicaReport(
             str(index),
-            Marker(defect="copied" if is_suspect else "", progress={"0": Progress()}),
+            Marker(defect="copied" if is_suspect else "", progress={"0": RaftProgress()}),
             last_entry and LogPosition(last_entry[0], 5, last_entry),
             ARCHIVE,
         )
@@ -148,7 +148,7 @@ def test_trim_index_follows_the_slowest_archive_of_a_majority(archived_indexes, 
 def test_marker_survives_a_restart_and_a_rename_but_not_a_copy(tmp_path, subdirectory):
     replicas = tuple(assign_addresses(["a", "b", "c"], 7400, 1))
     config = ReplicaConfig("replica-0", "0.0.0.0", 1, replicas, str(tmp_path / "data"))
-    marker = Marker(progress={"replica-1": Progress(3, 7)})
+    marker = Marker(progress={"replica-1": RaftProgress(3, 7)})
     assert MarkerStore(config).load_marker().defect
     MarkerStore(config).save_marker(marker)
     path, moved_path = config.data_path / subdirectory, tmp_path / "moved"

@@ -49,5 +49,6 @@ def test_cluster_whose_learners_cannot_start_is_not_ready(tmp_path, monkeypatch)
             cluster.signal_process(name, "learner", signal.SIGKILL)
         admin = AdminClient(cluster.layout.directory)
         wait_until(lambda: all("process=learner exits" in r.detail for r in admin.get_status().replicas))
+        assert "serving" not in [replica.state for replica in admin.get_status().replicas]
         with pytest.raises(FleetgradError, match="process=learner exits repeatedly"):
             cluster.wait_until_ready(timeout_seconds=2)

@@ -69,7 +69,7 @@ class StatusCollector:
         is_recovering = report is not None and report.state is not ReplicaState.READY
         archive = report.archive if report else None
         job_problem, state = report.job_problem if report else "", summarize_workers(workers)
-        if job_problem and state == "serving":
+        if report and (job_problem or report.process_problem) and state == "serving":
             state = "degraded"
         return documents.ReplicaStatus(
             name=replica.name,

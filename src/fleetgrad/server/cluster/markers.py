@@ -16,14 +16,14 @@ from fleetgrad.server.cluster.files import sync_path, write_file_durably
 _SENTINEL_NAMES = ("sentinel-0", "sentinel-1")
 
 
-class Progress(msgspec.Struct, frozen=True):
+class RaftProgress(msgspec.Struct, frozen=True):
     """A Raft term and commit index that a replica is known to have synced to disk."""
 
     term: int = 0
     commit_index: int = 0
 
-    def merge(self, other: "Progress") -> "Progress":
-        return Progress(max(self.term, other.term), max(self.commit_index, other.commit_index))
+    def merge(self, other: "RaftProgress") -> "RaftProgress":
+        return RaftProgress(max(self.term, other.term), max(self.commit_index, other.commit_index))
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -31,7 +31,7 @@ class Marker(msgspec.Struct, frozen=True):
     """Changes whenever the data directory is found empty or restored."""
     defect: str = ""
     """Why the etcd directory must not vote. It stays set until the member is replaced or reinstated."""
-    progress: dict[str, Progress] = {}
+    progress: dict[str, RaftProgress] = {}
     """The highest progress seen for each replica, including this one."""
     founding_disk_ids: list[str] = []
     """The disks that were present when the cluster was created."""
