@@ -42,7 +42,8 @@ An environment that ignores its seed would fail on every replica. The probe runs
 Edited Gymnasium bounds are no mismatch, because the committed scaling replaces them.
 
 A learner that fails the check records why and exits after 5 s, before it joins the election. Retrying inside the process would keep the
-old module imported.
+old module imported. At first `cluster up` still waited for an elected learner, so with the code edited on every replica it stopped the
+cluster that `training update` needed. It now reports `degraded`.
 
 ## Gradients of the old job
 

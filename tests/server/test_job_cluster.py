@@ -2,6 +2,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from safetensors import safe_open
 
 from fleetgrad import __version__
 from fleetgrad.errors import InputError
@@ -76,3 +77,20 @@ def test_replica_with_other_environment_code_reports_it_and_neither_steps_nor_ev
         del prefixes[name]
         cluster.start_replica(name)
         wait_until(lambda: list_states() == ["serving", "degraded", "serving"])
+
+
+def test_cluster_whose_code_changed_everywhere_starts_exports_and_accepts_the_update(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    directory = tmp_path / "cluster"
+    cluster = LocalCluster(directory, TANK_JOB)
+    monkeypatch.setenv("TANK_RETENTION", "0.8")
+    monkeypatch.setenv("TANK_MAX_LEVEL", "20")
+    with cluster:
+        run_command(directory, "policy", "export", tmp_path / "policy.safetensors")
+        with safe_open(tmp_path / "policy.safetensors", "numpy") as file:
+            assert '"offset": 5.0, "scale": 5.0' in file.metadata()["observations"]
+        with pytest.raises(InputError, match="environment mismatch"):
+            run_command(directory, "policy", "evaluate")
+        run_command(directory, "training", "update", write_scenario(tmp_path / "scenario.toml", TANK_JOB))
+        device = enrol_wire_device(AdminClient(directory), "device")
+        assert device.wait_for_outcome(device.create_submission(1)).value == 2

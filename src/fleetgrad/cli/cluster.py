@@ -110,8 +110,11 @@ def start_cluster(
                 f"{config.name} has host={config.address.host}; run `fleetgrad replica --config` on that host"
             )
     asyncio.run(find_etcd_binary())
-    launcher.start_cluster(layout, timeout_seconds)
-    print_result({"state": "ready", **_describe_cluster(layout)}, as_json)
+    reports = launcher.start_cluster(layout, timeout_seconds)
+    problems = [f"{report.name} {report.job_problem}" for report in reports if report.job_problem]
+    for problem in problems:
+        typer.echo(f"warning: {problem}", err=True)
+    print_result({"state": "degraded" if problems else "ready", **_describe_cluster(layout)}, as_json)
 
 
 @application.command("status")

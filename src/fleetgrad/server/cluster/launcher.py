@@ -118,7 +118,8 @@ async def _find_unready_reason(
                 _, writer = await asyncio.wait_for(asyncio.open_connection(address.host, port), 1.0)
                 writer.close()
             heartbeats.add(await read_heartbeat(etcd))
-            if len(heartbeats) < 2:
+            # Without a learner, a replica must still serve devices and `training update`.
+            if len(heartbeats) < 2 and not report.job_problem:
                 return report.process_problem or "no learner is elected yet"
     except (EtcdError, OSError) as error:
         return report.process_problem or f"{type(error).__name__}: {error}"
@@ -129,8 +130,8 @@ async def wait_until_ready(
     configs: Sequence[ReplicaConfig],
     supervisors: Mapping[Path, subprocess.Popen[bytes]],
     timeout_seconds: float,
-) -> None:
-    """Return once each of `configs` votes and serves. Fail at once if one of `supervisors` exits."""
+) -> list[ReplicaReport]:
+    """Return the reports once each of `configs` votes and serves. Fail if one of `supervisors` exits."""
     deadline = time.monotonic() + timeout_seconds
     heartbeats: set[bytes | None] = set()
     async with create_session(configs[0]) as session:
@@ -153,7 +154,7 @@ async def wait_until_ready(
                 )
             ]
             if not reasons:
-                return
+                return reports
             if time.monotonic() > deadline:
                 raise FleetgradError(
                     f"not ready after timeout_seconds={timeout_seconds} (see each replica.log): "
@@ -182,7 +183,7 @@ def _is_running(layout: ClusterLayout, config_path: Path, config: ReplicaConfig)
     return find_supervisor(config_path) is not None or (is_internal and is_directory_locked(config.data_path))
 
 
-def start_cluster(layout: ClusterLayout, timeout_seconds: float) -> None:
+def start_cluster(layout: ClusterLayout, timeout_seconds: float) -> list[ReplicaReport]:
     """Start the replicas that are not running, and wait until all serve. On an error, stop them again.
 
     A copy of a cluster has the same ports and certificates, so an answer alone does not identify a replica.
@@ -195,7 +196,7 @@ def start_cluster(layout: ClusterLayout, timeout_seconds: float) -> None:
                 raise _create_port_error(configs[path])
         supervisors = {path: start_supervisor(path) for path in stopped_paths}
         try:
-            asyncio.run(wait_until_ready(list(configs.values()), supervisors, timeout_seconds))
+            reports = asyncio.run(wait_until_ready(list(configs.values()), supervisors, timeout_seconds))
             for path, supervisor in supervisors.items():
                 ports = [c.laddr[1] for c in psutil.Process(supervisor.pid).net_connections("tcp") if c.laddr]
                 if configs[path].address.supervisor_port not in ports:
@@ -203,3 +204,4 @@ def start_cluster(layout: ClusterLayout, timeout_seconds: float) -> None:
         except BaseException:
             stop_supervisors([psutil.Process(s.pid) for s in supervisors.values() if s.poll() is None])
             raise
+    return reports

@@ -24,7 +24,7 @@ from fleetgrad.server.cluster.etcd_member import EtcdMember
 from fleetgrad.server.cluster.files import sync_replica_files, try_lock_directory
 from fleetgrad.server.cluster.log_file import get_log_path, limit_log_size
 from fleetgrad.server.cluster.processes import ChildProcess
-from fleetgrad.server.cluster.reports import REPORT_PATH, read_job_problem
+from fleetgrad.server.cluster.reports import REPORT_PATH, get_job_problem_path, read_job_problem
 from fleetgrad.server.cluster.services import Services
 from fleetgrad.server.runtime import configure_logging
 from fleetgrad.storage.etcd_binary import find_etcd_binary
@@ -64,6 +64,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with _lock_data_directory(config) as lock_descriptor, create_session(config) as session:
         sync_replica_files(config, config_path)
+        get_job_problem_path(config).unlink(missing_ok=True)  # it describes the previous run's code
         services = Services(config, config_path.absolute(), lock_descriptor, storage_only)
         etcd_process = ChildProcess("etcd", lock_descriptor)
         member = EtcdMember(config, session, binary, etcd_process)
