@@ -17,12 +17,12 @@ PROFILE_HOURS = range(-10, 7)
 
 @dataclass(frozen=True)
 class EventProfile:
-    """Means over the days with an event, one value per hour of PROFILE_HOURS that some day contains."""
+    """Means over the days with an event, one value per hour of PROFILE_HOURS that they all contain."""
 
     hours: list[int]
     power_kw: list[float]
     indoor_temperature: list[float]
-    """K above the preferred temperature, at the end of the hour."""
+    """K above the preferred temperature, or below it on a heating day, at the end of the hour."""
 
 
 class DayRecord:
@@ -34,7 +34,9 @@ class DayRecord:
     def __init__(self, problem: ControlProblem, transitions: list[Transition]) -> None:
         states, _, self.power, violations, rewards, _ = map(np.array, zip(*transitions, strict=True))
         self.returns = rewards.sum(axis=0)
-        self.indoor_temperature = states[:, 0] - problem.buildings.nameplate.preferred_temperature
+        self.indoor_temperature = problem.days.load_signs * (
+            states[:, 0] - problem.buildings.nameplate.preferred_temperature
+        )
         self.discomfort = (violations * problem.occupied_hours).sum(axis=0)
         stored_heat = (problem.model.capacitances * (states[-1] - problem.initial_state)).sum(axis=0)
         self.cost = (self.power * problem.days.prices).sum(axis=0) + problem.stored_heat_price * stored_heat
@@ -88,7 +90,7 @@ def compute_event_profile(problem: ControlProblem, record: DayRecord) -> EventPr
     is_event = problem.days.events.is_active
     start_hours = np.where(is_event.any(axis=0), is_event.argmax(axis=0), 2 * HOUR_COUNT)
     offsets: FloatArray = HOURS - start_hours
-    hours = [hour for hour in PROFILE_HOURS if (offsets == hour).any()]
+    hours = [hour for hour in PROFILE_HOURS if 0 < (offsets == hour).sum() == is_event.any(axis=0).sum()]
     return EventProfile(
         hours,
         [float(record.power[offsets == hour].mean()) for hour in hours],

@@ -58,6 +58,7 @@ def _draw_metric(title: str, comparison: Comparison, axes: Axes) -> None:
     )
     axes.bar_label(bars, fmt="%.2f", padding=2)
     axes.margins(y=0.12)
+    axes.tick_params("x", labelsize="small")
     axes.set_title(title)
 
 
@@ -98,7 +99,7 @@ def _draw_temperature_profile(report: PolicyReport, axes: Axes) -> None:
     axes.axhspan(-COMFORT_HALF_WIDTH, COMFORT_HALF_WIDTH, color="0.93", label="comfort band")
     for name, profile in report.event_profiles.items():
         axes.plot([hour + 1 for hour in profile.hours], profile.indoor_temperature, color=_COLORS[name])
-    _label_event_axes(axes, "Indoor minus preferred temperature (K)")
+    _label_event_axes(axes, "Setback from the preferred temperature (K)")
     axes.legend(frameon=False, loc="lower right")
 
 
@@ -106,15 +107,18 @@ def _draw_fleet_load(season: str, profiles: dict[str, LoadProfile], axes: Axes) 
     for name, profile in profiles.items():
         axes.stairs(profile.max_kw, baseline=None, color=_COLORS[name], linewidth=1.6, label="highest")
         axes.stairs(profile.mean_kw, baseline=None, color=_COLORS[name], linestyle=":", label="mean")
-    axes.legend(handles=axes.patches[:2], frameon=False, loc="lower right", ncols=2)
+    axes.legend(handles=axes.patches[:2], frameon=False, loc="upper left", ncols=2)
+    axes.margins(y=0.18)
     axes.xaxis.set_major_locator(MultipleLocator(6))
     axes.set(title=f"Fleet on {season} days (kW per building)", xlabel="Hour of the day", ylim=(0, None))
 
 
-def _draw_exploration(report: PolicyReport, axes: Axes) -> None:
-    deployed, exploring = (m["discomfort_kelvin_hours"] for m in (report.metrics, report.exploration_metrics))
-    estimates = {"policy": deployed.estimates["policy"], "exploring_policy": exploring.estimates["policy"]}
-    _draw_metric("Discomfort if the building explores (K·h)", replace(deployed, estimates=estimates), axes)
+def _add_exploration(report: PolicyReport, name: str) -> Comparison:
+    comparison = report.metrics[name]
+    if name != "discomfort_kelvin_hours":
+        return comparison
+    exploring = report.exploration_metrics[name].estimates["policy"]
+    return replace(comparison, estimates=comparison.estimates | {"exploring_policy": exploring})
 
 
 def _draw_learning_curve(
@@ -135,7 +139,7 @@ def plot_report(
     `returns_by_hour` holds (fleet hour, return) pairs. If given, they replace the panel of final returns.
     """
     panels: list[Callable[[Axes], None]] = [
-        partial(_draw_metric, title, report.metrics[name])
+        partial(_draw_metric, title, _add_exploration(report, name))
         for name, title in _METRIC_TITLES.items()
         if name in report.metrics
     ]
@@ -144,8 +148,6 @@ def plot_report(
     if report.event_profiles:
         panels += [partial(_draw_power_profile, report), partial(_draw_temperature_profile, report)]
     panels += [partial(_draw_fleet_load, *item) for item in report.fleet_load_profiles.items()]
-    if report.exploration_metrics:
-        panels.append(partial(_draw_exploration, report))
     if len(report.returns_by_group) > 1:
         panels.append(partial(_draw_groups, report.returns_by_group))
 
