@@ -5,13 +5,17 @@ import numpy as np
 import pytest
 
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
-from fleetgrad.config.scenario import load_scenario
+from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.config.scenario import JobConfig, load_scenario
+from fleetgrad.coordinator.job import Job
+from fleetgrad.coordinator.job_inputs import capture_job, capture_job_update, load_job
 from fleetgrad.envs.buildings.baselines import TUNED_ALL_YEAR_SCHEDULES, plan_tuned_precooling
 from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
 from fleetgrad.envs.buildings.episodes import BuildingEpisodes
 from fleetgrad.envs.buildings.fitting import create_nameplate_models
 from fleetgrad.envs.buildings.problem import ControlProblem, compute_setpoints
 from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
 
 CONFIG = load_scenario(Path("scenarios/year.toml")).environment
 TASK = create_task(CONFIG)
@@ -37,6 +41,16 @@ def test_benchmark_returns_are_those_of_release_0_4():
 def test_cold_weather_turns_heating_on_unless_it_is_disabled():
     tasks = [create_task(msgspec.structs.replace(CONFIG, heating=value)) for value in (None, False)]
     assert [len(task.observation_names) for task in tasks] == [30, 27]
+
+
+def test_cluster_that_only_cools_keeps_its_cold_calendar_but_refuses_a_new_one():
+    policy = PolicyConfig(hidden_sizes=(8,), block_count=4)
+    summer = capture_job(JobConfig(policy=policy))
+    cold = JobConfig(msgspec.structs.replace(CONFIG, heating=None), policy)
+    migrated = load_job(Job(cold, None), summer.basis.spec)
+    assert not load_job(Job(cold, migrated.inputs), summer.basis.spec).task.has_heating
+    with pytest.raises(InputError, match="this cluster's policy only cools"):
+        capture_job_update(cold, Job(summer.config, summer.inputs), summer.basis.spec)
 
 
 def test_held_out_days_have_both_seasons_and_morning_and_evening_events():
