@@ -11,14 +11,13 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, process_row_chunks
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.protocol.messages import OutcomeCode
 
 STATISTIC_NAMES = ("norm", "agreement", "similarity", "peer_agreement")
-QUARANTINE_RULE = "quarantine"
 DEVIATIONS_PER_MEDIAN_DEVIATION = 1.4826
 """Of a normal distribution."""
 
@@ -28,6 +27,11 @@ _MAX_STATISTIC = 2.5
 """In deviations. Honest rows have heavy tails, and one of them must not make its device a suspect."""
 _STATISTIC_STEP = 0.5
 _ABSENT = -128
+_RULES_BY_CODE = {
+    OutcomeCode.FILTERED: "quarantine",
+    OutcomeCode.MALFORMED: "encoding",
+    OutcomeCode.SUPERSEDED: "not_sampled",
+}
 
 
 class Refusal(NamedTuple):
@@ -66,15 +70,21 @@ def compute_row_statistics(rows: FloatArray) -> FloatArray:
     """
     reference_count = min(len(rows), _MAX_REFERENCE_ROW_COUNT)
     reference_indexes = np.arange(reference_count) * len(rows) // reference_count
-    with np.errstate(all="ignore"):  # A row may be zero, or overflow.
-        norms = np.sqrt(np.einsum("ij,ij->i", rows, rows))[:, None]
-        cosines = rows @ (rows[reference_indexes] / norms[reference_indexes]).T / norms
-        cosines[~np.isfinite(cosines)] = 0
-        cosines[reference_indexes, np.arange(reference_count)] = 0
-        squares = cosines * cosines
-        skewness = np.einsum("ij,ij->i", squares, cosines) / squares.sum(axis=1) ** 1.5
-        columns = [np.log(norms[:, 0].clip(1e-30, 1e30)), cosines.mean(axis=1), cosines.max(axis=1), skewness]
-    values = np.nan_to_num(np.stack(columns), posinf=0, neginf=0)
+    references = rows[reference_indexes].astype(np.float64)
+    directions = (references.T / np.linalg.norm(references, axis=1).clip(min=1e-30)).astype(np.float32)
+    row_indexes = np.arange(len(rows))
+
+    def compute_chunk(chunk: slice) -> FloatArray:
+        with np.errstate(all="ignore"):  # A row may be zero, or overflow.
+            norms = np.sqrt(np.vecdot(rows[chunk], rows[chunk]))
+            cosines = rows[chunk] @ directions / norms[:, None]
+            cosines[~np.isfinite(cosines) | (row_indexes[chunk, None] == reference_indexes)] = 0
+            squares = cosines * cosines
+            skewness = np.vecdot(squares, cosines) / squares.sum(axis=1) ** 1.5
+        columns = [np.log(norms.clip(1e-30, 1e30)), cosines.mean(axis=1), cosines.max(axis=1), skewness]
+        return np.stack(columns)
+
+    values = np.nan_to_num(np.hstack(process_row_chunks(compute_chunk, len(rows))), posinf=0, neginf=0)
     values -= np.median(values, axis=1, keepdims=True)
     deviations = DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(values), axis=1, keepdims=True)
     statistics: FloatArray = (values / np.maximum(deviations, _MIN_DEVIATION)).T
@@ -84,7 +94,7 @@ def compute_row_statistics(rows: FloatArray) -> FloatArray:
 def _explain_refusal(state: State, candidate: Candidate, code: OutcomeCode) -> Refusal:
     """Explain a submission that did not reach the learner."""
     if code != OutcomeCode.STALE:
-        return Refusal(QUARANTINE_RULE if code == OutcomeCode.FILTERED else "not_sampled")
+        return Refusal(_RULES_BY_CODE[code])
     score = (state.version - candidate.base_version) / max(state.config.max_version_lag, 1)
     if candidate.base_version >= state.min_base_version:
         return Refusal("inactive_block", score)

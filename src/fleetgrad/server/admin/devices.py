@@ -14,6 +14,7 @@ _SIMULATED_NAME_PATTERN = re.compile(f"{SIMULATED_NAME_PREFIX}(0|[1-9][0-9]*)")
 MAX_TEXT_LENGTH = 128
 _TEXT_RULE = f"must have 1 to {MAX_TEXT_LENGTH} printable characters, with no space at either end"
 
+_COORDINATE_MASK = 2**255 - 1
 _FIELD_PRIME = 2**255 - 19
 _SMALL_ORDER_COORDINATES = frozenset(
     {
@@ -29,7 +30,7 @@ _SMALL_ORDER_COORDINATES = frozenset(
 
 def decode_coordinate(public_key: bytes) -> int:
     """Return the number that identifies an X25519 key. Several encodings give the same one (RFC 7748)."""
-    return int.from_bytes(public_key, "little") % 2**255 % _FIELD_PRIME
+    return (int.from_bytes(public_key, "little") & _COORDINATE_MASK) % _FIELD_PRIME
 
 
 def is_usable_public_key(public_key: bytes) -> bool:

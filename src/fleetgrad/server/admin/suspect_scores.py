@@ -21,6 +21,7 @@ _LAG_ITERATION_COUNT = 2
 _PRIOR_ROW_COUNT = 20
 """Shrinks the offset of a lag that few rows have towards zero."""
 _MAX_FITTED_DEVICE_COUNT = 20_000
+_MAX_FITTED_ROW_COUNT = 100_000
 
 
 class DeviceMoments(NamedTuple):
@@ -76,6 +77,27 @@ def _compare_with_bulk(moments: DeviceMoments) -> FloatArray:
     return _standardize_means(moments, bulk)
 
 
+def _fit_lag_offsets(agent_indexes: IntArray, lag_bins: IntArray, statistics: FloatArray) -> FloatArray:
+    """Return the mean statistics of the bulk's rows in each bin."""
+    bin_count = lag_bins.max(initial=0) + 1
+    is_sampled = agent_indexes % (1 + len(agent_indexes) // _MAX_FITTED_ROW_COUNT) == 0
+    agent_indexes, lag_bins, statistics = (
+        agent_indexes[is_sampled],
+        lag_bins[is_sampled],
+        statistics[is_sampled],
+    )
+    offsets = np.zeros((bin_count, statistics.shape[1]), np.float32)
+    for _ in range(_LAG_ITERATION_COUNT):
+        devices, moments = _compute_moments(agent_indexes, statistics - offsets[lag_bins])
+        bulk_devices = devices[np.abs(_compare_with_bulk(moments)).max(axis=1) <= _MAX_BULK_SCORE]
+        is_bulk = np.isin(agent_indexes, bulk_devices)
+        sums = np.stack(
+            [np.bincount(lag_bins, is_bulk * column, bin_count) for column in statistics.T], axis=1
+        )
+        offsets[:] = sums / (np.bincount(lag_bins, is_bulk, bin_count)[:, None] + _PRIOR_ROW_COUNT)
+    return offsets
+
+
 def compute_deviations(
     agent_indexes: IntArray, lags: IntArray, statistics: FloatArray
 ) -> tuple[IntArray, FloatArray]:
@@ -84,11 +106,6 @@ def compute_deviations(
     A late gradient agrees less with its round, so a row is compared with the bulk's rows of a similar lag.
     """
     lag_bins = np.sqrt(lags).astype(np.int64)
-    devices, moments = _compute_moments(agent_indexes, statistics)
-    for _ in range(_LAG_ITERATION_COUNT):
-        bulk_devices = devices[np.abs(_compare_with_bulk(moments)).max(axis=1) <= _MAX_BULK_SCORE]
-        is_bulk = np.isin(agent_indexes, bulk_devices)
-        sums = np.stack([np.bincount(lag_bins, is_bulk * column) for column in statistics.T], axis=1)
-        offsets = sums / (np.bincount(lag_bins, is_bulk)[:, None] + _PRIOR_ROW_COUNT)
-        _, moments = _compute_moments(agent_indexes, statistics - offsets.astype(np.float32)[lag_bins])
+    offsets = _fit_lag_offsets(agent_indexes, lag_bins, statistics)
+    devices, moments = _compute_moments(agent_indexes, statistics - offsets[lag_bins])
     return devices, _compare_with_bulk(moments)

@@ -29,12 +29,10 @@ from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import change_rollout
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.device_queries import find_devices_by_id, get_devices
 from fleetgrad.server.admin.devices import (
     check_concurrent_enrolments,
-    convert_record,
     create_collision_error,
     create_mixed_fleet_error,
     decode_coordinate,
@@ -43,6 +41,7 @@ from fleetgrad.server.admin.devices import (
 )
 from fleetgrad.server.admin.key_history import KeyHistory
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import encode_json
 
 
 class WritePlan(msgspec.Struct, frozen=True):
@@ -131,19 +130,15 @@ def _create_enrolment(
     return Enrolment(list(changes.values()))
 
 
-def _create_revocation(
-    archive: Archive, names: list[str], reason: str, history: KeyHistory
-) -> Revocation | None:
+def _create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
     """Also revoke the devices that share a key with one of `names`, which releases before 0.5.0 allowed."""
-    records = get_devices(archive, names)
-    history.read_new_entries(archive)
-    holders = history.find_holders(list(map(convert_record, records)))
-    holders = [
-        (device, agent_id) for device, agent_id in holders if agent_id != compute_agent_id(device.name)
-    ]
-    others = find_devices_by_id(archive, {agent_id for _, agent_id in holders})
-    records += [others[i] for device, i in holders if others[i].public_key == device.public_key.hex()]
-    agent_indexes = {record.agent_index for record in records if not record.is_revoked}
+    public_keys = [record.public_key.upper() for record in get_devices(archive, names)]
+    rows = archive.connection.execute(
+        "SELECT agent_index FROM agents WHERE hex(public_key) IN (SELECT value FROM json_each(?))",
+        (encode_json(public_keys),),
+    )
+    records = archive.agents.find_agents("agent_index", [index for (index,) in rows])
+    agent_indexes = [index for index, record in records.items() if not record.is_revoked]
     return Revocation(sorted(agent_indexes), reason) if agent_indexes else None
 
 
@@ -178,7 +173,7 @@ def _create_body(
         case api.EnrolDevices():
             return _create_enrolment(archive, request, concurrent_entries, key_history)
         case api.RevokeDevices():
-            return _create_revocation(archive, request.names, request.reason, key_history)
+            return _create_revocation(archive, request.names, request.reason)
         case api.SetQuarantine():
             indexes = sorted(record.agent_index for record in get_devices(archive, request.names))
             return Quarantine(indexes, request.is_release, archive.state.quarantine_index, request.reason)
