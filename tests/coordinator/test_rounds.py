@@ -5,15 +5,22 @@ from msgspec.structs import replace
 from scipy.stats import binom, chisquare
 
 from fleetgrad.config.coordinator import CoordinatorConfig
-from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.entries import OperatorPause, Reconfiguration, decode_entry
-from fleetgrad.coordinator.genesis import create_genesis_entry
+from fleetgrad.coordinator.entries import Genesis, OperatorPause, Reconfiguration
 from fleetgrad.coordinator.manifest import decode_manifest
+from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import close_round, compute_adversary_bound
-from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan, Window, list_windows, plan_window_rounds
-from fleetgrad.coordinator.state import apply_entry
+from fleetgrad.coordinator.slots import (
+    SlotAssigner,
+    SlotSpan,
+    Window,
+    choose_first_window_rounds,
+    list_windows,
+)
+from fleetgrad.coordinator.state import create_entry
 from fleetgrad.protocol.messages import OutcomeCode
-from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_schema import IN_MEMORY
+from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, SPEC, Coordinator
 
 SMALL_ROUNDS = CoordinatorConfig(target_round_size=125)
 
@@ -60,10 +67,15 @@ def test_adversary_bound_is_the_binomial_quantile(population, probability):
     assert compute_adversary_bound(CoordinatorConfig(), population, probability) == expected
 
 
-def test_first_windows_are_short_and_double():
-    state = apply_entry(None, decode_entry(create_genesis_entry(JobConfig(coordinator=SMALL_ROUNDS))), b"")
-    assert state.window.round_count == 3
-    assert plan_window_rounds(SMALL_ROUNDS, 3, (), 24) == (6, 12, 24, 24)
+def test_windows_are_short_until_the_first_agents_arrive_and_then_double():
+    archive = Archive(IN_MEMORY)
+    genesis = Genesis(b"{}", SPEC, SMALL_ROUNDS, choose_first_window_rounds(SMALL_ROUNDS))
+    archive.append_entries([create_entry(None, genesis, 0.0)])
+    for round_index in range(54):
+        candidates = [Candidate(1, 1, 0, bytes(8), b"gradient")] if round_index >= 6 else []
+        archive.append_entries([create_entry(archive.state, close_round(archive, None, candidates), 0.0)])
+    lengths = [body.next_window_rounds for body in archive.iterate_rounds(0)]
+    assert [length for length in lengths if length] == [3, 3, 6, 12, 24, 24]
 
 
 @pytest.mark.parametrize(("old_rounds", "new_rounds"), [(12, 25), (12, 27), (25, 30), (30, 11)])

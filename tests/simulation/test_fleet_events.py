@@ -39,6 +39,7 @@ def test_impossible_daily_cycle_is_refused(option):
 def test_network_outage_removes_its_fraction_over_its_ramp():
     outages = "fleet.network_outages=[{start_hours=1, duration_hours=3, fraction=0.5, ramp_hours=2}]"
     assert count_online([1, 2, 3, 4], outages) == pytest.approx([3000, 2400, 1800, 3000], rel=0.05)
+    assert count_online([2], "fleet.network_outages=[{start_hours=1}]") == [600]
 
 
 def test_links_follow_the_building_type():

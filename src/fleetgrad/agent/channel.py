@@ -33,8 +33,6 @@ from fleetgrad.protocol.messages import (
 
 _MAX_REPLY_SIZE_WITHOUT_PART = 200
 _REFUSAL_SIZE = 54
-_FIRST_FETCH_SIZE = 134
-"""That of a reply with an empty update, so that version 0 needs no round trip for a cookie."""
 _ICMP_HEADER_SIZE = 8
 _MAX_COPY_COUNT = 2
 """The budget holds if the network delivers each datagram at most this often, within one timeout."""
@@ -120,12 +118,8 @@ class Channel:
         reserved_bytes = _MAX_REPLY_SIZE_WITHOUT_PART + self._overhead.per_datagram
         if request.fetch is not None:
             reserved_bytes = request.fetch.part_count * self.max_part_bytes
-            # After an absence the address has probably changed. Padding gets the first part with the cookie.
-            is_returning = self.link.is_slow and now > self._last_reply_time + _ABSENCE_SECONDS
-            if self.pads_fetches or is_returning:
+            if self.pads_fetches or self._expects_new_cookie(now):
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
-            elif self._cookie == EMPTY_COOKIE:
-                plaintext = plaintext.ljust(_FIRST_FETCH_SIZE - REQUEST_OVERHEAD, b"\0")
         reserved_bytes = _MAX_COPY_COUNT * reserved_bytes + self._replay_refusal_bytes
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
         if self.meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
@@ -210,6 +204,12 @@ class Channel:
                 self._record_timeout(sent, now)
             if sent.sent_time + MAX_ROUND_TRIP_SECONDS <= now:
                 self._release_bytes(self._sent.pop(nonce), sent.reserved_bytes)
+
+    def _expects_new_cookie(self, now: float) -> bool:
+        """Return True if padding a fetch is worth its bytes: it gets the first part along with the cookie."""
+        if self._cookie == EMPTY_COOKIE:
+            return not self.link.has_outage
+        return self.link.is_slow and now > self._last_reply_time + _ABSENCE_SECONDS
 
     def _update_link(self, sent: SentRequest, reply: Reply | Refusal, now: float) -> None:
         self.link.record_round_trip(now - sent.sent_time)

@@ -18,6 +18,7 @@ from fleetgrad.errors import InputError
 
 Count = Annotated[int, Meta(ge=1)]
 Duration = Annotated[float, Meta(ge=0)]
+MAX_HOURS = 100_000
 SIMULATED_REPLICA_COUNT = 3
 _MIN_ROUND_SIZE = 48
 
@@ -85,7 +86,7 @@ class EvaluationConfig(Section, frozen=True):
 
 class Scenario(JobConfig, frozen=True):
     seed: Annotated[int, Meta(ge=0)] = 0
-    hours: Annotated[float, Meta(gt=0, le=100_000)] = 6.0
+    hours: Annotated[float, Meta(gt=0, le=MAX_HOURS)] = 6.0
     failover_interval_minutes: Annotated[float, Meta(gt=0)] = math.inf
     """`simulate` replaces the learner at this interval with one that has only the committed state."""
     replica_outages: tuple[ReplicaOutage, ...] = ()

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
-from fleetgrad.coordinator.slots import choose_window_rounds, plan_window_rounds
+from fleetgrad.coordinator.slots import choose_first_window_rounds, choose_window_rounds, plan_window_rounds
 from fleetgrad.coordinator.state import State
 
 MIN_PARTICIPATION = 0.85
@@ -64,6 +64,8 @@ def advance_forecast(state: State, forecast: Forecast, active_count: int) -> tup
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
         expected_count = max(active_count, round(MIN_PARTICIPATION * forecast.population))
     next_rounds, *later_rounds = forecast.window_rounds
+    if state.version == active_count == 0 and state.window.round_count == choose_first_window_rounds(config):
+        next_rounds, later_rounds = state.window.round_count, []  # the short windows await the first agents
     target_rounds = choose_window_rounds(config, expected_count)
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
     return next_rounds, replace(forecast, window_rounds=planned_rounds)

@@ -10,10 +10,11 @@ from typing import Protocol
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.config.scenario import FleetConfig, NetworkOutage
+from fleetgrad.config.scenario import MAX_HOURS, FleetConfig, NetworkOutage
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.plugins import create_plugin
 
+_MAX_RUN_SECONDS = 3600 * MAX_HOURS
 _DAY_SECONDS = 86_400
 _DAY_GRID_SECONDS = np.linspace(0, _DAY_SECONDS, 289)
 
@@ -121,6 +122,8 @@ class _InterruptedAvailability:
                 continue
             if start < outage_start:
                 yield start, outage_start
+            if outage_end > _MAX_RUN_SECONDS:
+                return
             if outage_end < end:
                 yield outage_end, end
 

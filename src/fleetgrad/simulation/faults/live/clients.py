@@ -36,7 +36,8 @@ def enrol_identities(cluster_directory: Path, name_prefix: str, count: int) -> l
         Identity(f"{name_prefix}-{index}", os.urandom(KEY_SIZE), server_public_key, replicas, spec)
         for index in range(count)
     ]
-    admin.enrol_devices(Device(i.name, derive_public_key(i.private_key)) for i in identities)
+    devices = [Device(i.name, derive_public_key(i.private_key)) for i in identities]
+    admin.enrol_devices(devices, allows_mixed_fleet=True)
     return identities
 
 
