@@ -18,6 +18,11 @@ def assert_campaign_passes(directory, *arguments):
     assert [result["promise"] for result in check["promises"] if result["checked_count"] == 0] == []
 
 
+def test_damaged_etcd_database_neither_answers_nor_spreads_to_a_rejoining_replica(tmp_path):
+    """Most random damage is harmless or obvious, and the rest shows only in a later fault."""
+    assert_campaign_passes(tmp_path, "disk/corrupt_etcd_database", "disk/empty", "--fault-count", "30")
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 @pytest.mark.parametrize(
     "prefix",
@@ -36,8 +41,3 @@ def assert_campaign_passes(directory, *arguments):
 )
 def test_cluster_keeps_every_promise_and_recovers(tmp_path, prefix, replica_count):
     assert_campaign_passes(tmp_path, prefix, "--replica-count", str(replica_count))
-
-
-def test_damaged_etcd_database_neither_answers_nor_spreads_to_a_rejoining_replica(tmp_path):
-    """Most random damage is harmless or obvious, and the rest shows only in a later fault."""
-    assert_campaign_passes(tmp_path, "disk/corrupt_etcd_database", "disk/empty", "--fault-count", "30")
