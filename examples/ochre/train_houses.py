@@ -111,6 +111,7 @@ def train_policy(houses, directory, seconds_per_day):
     """Run the training days. Return the controllers and the last policy."""
     with LocalCluster(directory / "cluster", JOB) as cluster, contextlib.ExitStack() as stack:
         fleet, controllers = SmallFleet(cluster.layout.directory, directory), []
+        fleet.client.set_rollout(1.0)
         for name, house in zip(HOUSES, houses, strict=True):
             identities = [fleet.enrol_identity(f"{name}-{index}") for index in range(DEVICES_PER_HOUSE)]
             basis = BlockBasis(identities[0].spec)
