@@ -20,7 +20,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.estimation.trajectories import collect_trajectories
-from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.factory import create_basis, resolve_job
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import backpropagate, compute_activations, compute_outputs, split_layers
 from fleetgrad.simulation.report import RunRecorder
@@ -67,7 +67,7 @@ def train_policy(arguments):
     start_time = time.monotonic()
     scenario = load_scenario(arguments.scenario, arguments.set)
     task = create_task(scenario.environment)
-    basis = create_basis(scenario.policy, task)
+    scenario, basis = resolve_job(scenario, task), create_basis(scenario.policy, task)
     spec, parameters, rng = basis.spec, basis.initial_parameters, np.random.default_rng(scenario.seed)
     fisher, recorder = KroneckerFisher(spec, arguments.damping), RunRecorder(scenario, task, spec)
     recorder.record_policy(0.0, 0, parameters)

@@ -19,3 +19,10 @@ def test_removed_settings_are_dropped_and_renamed_ones_keep_their_value(monkeypa
 def test_options_of_an_environment_are_kept():
     job = migration.migrate_job({"environment": {"name": "Pendulum-v1", "options": {"g": 9.0}}})
     assert job.environment.options == {"g": 9.0}
+
+
+def test_discount_of_zero_is_automatic_only_in_a_job_of_an_earlier_release():
+    table = {"policy": {"block_count": 512}, "learning": {"discount": 0.0}}
+    assert migration.migrate_job(table).learning.discount is None
+    table["policy"]["initial_schedule"] = ""
+    assert migration.migrate_job(table).learning.discount == 0

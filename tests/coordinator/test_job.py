@@ -47,7 +47,7 @@ def update_job(archive, config, parent_job_index=None):
         archive.append_entries([plan.entry])
         return plan.result
 
-    job = Job(config, capture_job_update(config, read_job(archive), archive.state.spec).inputs)
+    job = Job(*capture_job_update(config, read_job(archive), archive.state.spec)[:2])
     upload_job(commit_write, job, archive.head_index, parent_job_index or archive.state.job_index, "test")
 
 

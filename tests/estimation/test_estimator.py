@@ -63,10 +63,16 @@ def test_advantages_have_unit_norm_ignore_the_reward_scale_and_skip_padding(epis
 
 
 @pytest.mark.parametrize(("step_count", "expected_discount"), [(100, 1.0), (101, 0.98), (400, 0.99)])
-def test_discount_of_zero_follows_the_episode_length(step_count, expected_discount):
+def test_omitted_discount_follows_the_episode_length(step_count, expected_discount):
     trajectories = create_trajectories(np.random.default_rng(0), step_count=step_count)
     trajectories.active[0] = True
     expected = compute_advantages(trajectories, expected_discount)
+    np.testing.assert_allclose(compute_advantages(trajectories, None), expected, atol=1e-6)
+
+
+def test_discount_of_zero_counts_only_the_immediate_reward():
+    trajectories = create_trajectories(np.random.default_rng(0))
+    expected = compute_advantages(trajectories, 1e-12)
     np.testing.assert_allclose(compute_advantages(trajectories, 0), expected, atol=1e-6)
 
 

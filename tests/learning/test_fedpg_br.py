@@ -105,7 +105,7 @@ def test_only_trajectory_weights_recover_the_reference_gradient(is_weighted_per_
 def compute_change(executor, rows, *options):
     """Run one iteration of plain ascent from version 0. `change` is divided by the learning rate."""
     settings = ["optimizer=ascent", "learning_rate=1e-4", "fan_in_exponent=0", "sigma=10", *options]
-    policy = ["policy.hidden_sizes=[4]", "policy.action_std=0.15"]
+    policy = ["policy.hidden_sizes=[4]", "policy.action_std=0.15", "learning.episodes_per_gradient=64"]
     scenario = load_scenario(None, [*policy, *(f"fedpg_br.{text}" for text in settings)])
     task = create_task(scenario.environment)
     basis = ParameterBasis(create_basis(scenario.policy, task))

@@ -21,7 +21,7 @@ from fleetgrad.simulation.attacks.steering import shape_rows
 
 HONEST_COUNT, ADVERSARY_COUNT = 96, 24
 PARENT_VERSION = 70
-SMALL_POLICY = ("policy.hidden_sizes=[16,16]", "policy.block_count=32")
+SMALL_POLICY = ("policy.hidden_sizes=[16,16]", "policy.block_count=32", "learning.episodes_per_gradient=64")
 
 
 class ConstantHistory:

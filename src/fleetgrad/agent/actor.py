@@ -34,7 +34,8 @@ class Actor:
     A rollback discards the batch at the next step.
     """
 
-    def __init__(self, basis: BlockBasis, episode_count: int, discount: float) -> None:
+    def __init__(self, basis: BlockBasis, episode_count: int, discount: float | None = None) -> None:
+        """A `discount` of None or 0 follows the episode length."""
         if episode_count != 0 and episode_count < _MIN_EPISODE_COUNT:
             raise InputError(f"episode_count={episode_count} is neither 0 nor at least {_MIN_EPISODE_COUNT}")
         self.source = LatestGradient()
@@ -42,7 +43,7 @@ class Actor:
         self._basis = basis
         self._spec = basis.spec
         self._episode_count = episode_count
-        self._discount = discount
+        self._discount = discount or None
         self._rng = np.random.default_rng()
         self._policy: Policy | None = None
         self._parameters = basis.initial_parameters

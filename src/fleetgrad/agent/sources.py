@@ -40,7 +40,7 @@ class TaskSource:
     task: EpisodeSource
     member_index: int
     episode_count: int
-    discount: float
+    discount: float | None
 
     def provide_gradient(self, request: GradientRequest) -> Gradient:
         (values,) = estimate_full_gradients(

@@ -16,12 +16,15 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 
+_DEFAULT_EPISODE_COUNT = 64
+"""The default of a task without derivatives, which needs the most memory."""
+
 
 def run_agent_benchmark(episode_count: int | None = None, python: Path | None = None) -> dict[str, Any]:
     """Measure a new process. `python` may be the interpreter of an environment with only fleetgrad-agent."""
     job = JobConfig()
     spec = create_basis(job.policy, create_task(job.environment)).spec
-    episode_count = episode_count or job.learning.episodes_per_gradient
+    episode_count = episode_count or _DEFAULT_EPISODE_COUNT
     with tempfile.TemporaryDirectory() as directory, socket.socket(type=socket.SOCK_DGRAM) as silent_replica:
         silent_replica.bind(("127.0.0.1", 0))
         host, port = silent_replica.getsockname()

@@ -11,6 +11,7 @@ from rich.console import Console
 
 from fleetgrad.cli import runs
 from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.cli.progress import show_progress
 from fleetgrad.errors import FleetgradError
 
 application = create_application()
@@ -39,7 +40,7 @@ def run_demo_command(
         f"{fleet.adversary_count} of them faulty or colluding; "
         f"the clock runs at {scenario.coordinator.time_scale:g} times real time"
     )
-    with runs.show_progress(scenario, console) as report_progress:
+    with show_progress(scenario, console) as report_progress:
         demo = run_demo(scenario, report_progress, console.print)
     comparison, report = save_outputs(demo.run, output_directory), demo.run.report
     summary = {

@@ -43,8 +43,9 @@ def run_fleet(
         raise InputError(f"--shard-index {shard_index} is not below --shard-count {shard_count}")
     options = {"fleet.attack": attack, "seed": seed, "hours": hours}
     scenario = runs.load_scenario_with_options(scenario_path, overrides, options)
-    with runs.show_progress(scenario) as report_progress:
-        result = run_live_fleet(
+    runs.run_scenario(
+        scenario,
+        lambda report_progress: run_live_fleet(
             scenario,
             directory,
             worker_count=worker_count,
@@ -53,5 +54,7 @@ def run_fleet(
             history_directory=history,
             allows_real_devices=allows_real_devices,
             report_progress=report_progress,
-        )
-    runs.print_run_result(result, output_directory, as_json)
+        ),
+        output_directory,
+        as_json,
+    )

@@ -1,17 +1,19 @@
 """Options, progress display and output shared by the commands that run a scenario."""
 
+import os
+import signal
+import sys
 import tempfile
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
-from rich import progress
 from rich.console import Console
 
 from fleetgrad.cli.output import print_result
+from fleetgrad.cli.progress import show_progress
 from fleetgrad.config.scenario import Scenario, load_scenario
 from fleetgrad.errors import InputError
 
@@ -65,34 +67,38 @@ def load_scenario_with_options(
     return load_scenario(path, [*given, *(overrides or [])])
 
 
-@contextmanager
-def show_progress(scenario: Scenario, console: Console | None = None) -> Iterator["ProgressCallback"]:
-    """Show a bar on a terminal, and otherwise a line at each tenth of the run. Both go to standard error."""
-    console = console or Console(stderr=True)
-    columns = (
-        progress.BarColumn(24),
-        progress.TimeRemainingColumn(compact=True),
-        progress.TextColumn("{task.description}"),
-    )
-    total_seconds = scenario.hours * 3600
-    with progress.Progress(*columns, console=console, disable=not console.is_terminal) as display:
-        task_id = display.add_task("starting", total=total_seconds)
-        printed_tenths = 0
+def run_scenario(
+    scenario: Scenario,
+    start_run: Callable[["ProgressCallback"], "RunResult"],
+    output_directory: Path | None,
+    as_json: bool,
+) -> None:
+    """Show the progress and the result. SIGINT or SIGTERM ends the run after its current round.
 
-        def report_progress(state: "Progress") -> None:
-            nonlocal printed_tenths
-            text = f"fleet hour {state.fleet_seconds / 3600:.2f}  version {state.version}"
-            if state.latest_return is not None:
-                text += f"  return {state.latest_return:.3f}"
-            if state.pause_reason:
-                text += f"  paused ({state.pause_reason.partition(':')[0]})"
-            display.update(task_id, completed=state.fleet_seconds, description=text)
-            tenths = int(10 * state.fleet_seconds / total_seconds)
-            if not console.is_terminal and tenths > printed_tenths:
-                printed_tenths = tenths
-                console.print(text, markup=False, highlight=False)
+    A further SIGINT, or any signal before the first round has ended, exits at once without a result.
+    """
+    has_progress, exit_code = False, 0
 
-        yield report_progress
+    def handle_signal(signal_number: int, _: object) -> None:
+        nonlocal exit_code
+        # `timeout` sends SIGTERM twice, to the process and to its group.
+        if not has_progress or (exit_code and signal_number == signal.SIGINT):
+            sys.exit(128 + signal_number)
+        exit_code = 128 + signal_number
+        os.write(2, b"stopping after this round; Ctrl-C now discards the result\n")
+
+    def report_progress(state: "Progress") -> bool:
+        nonlocal has_progress
+        has_progress = True
+        display_progress(state)
+        return exit_code != 0
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, handle_signal)
+    with show_progress(scenario, Console(stderr=True)) as display_progress:
+        result = start_run(report_progress)
+    print_run_result(result, output_directory, as_json)
+    raise typer.Exit(exit_code)
 
 
 def print_run_result(result: "RunResult", output_directory: Path | None, as_json: bool) -> None:

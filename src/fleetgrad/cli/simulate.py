@@ -1,5 +1,6 @@
 """`fleetgrad simulate`."""
 
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -27,6 +28,4 @@ def run_simulation(
 
     options = {"fleet.attack": attack, "learning.algorithm": algorithm, "seed": seed, "hours": hours}
     scenario = runs.load_scenario_with_options(scenario_path, overrides, options)
-    with runs.show_progress(scenario) as report_progress:
-        result = simulate_scenario(scenario, worker_count, report_progress)
-    runs.print_run_result(result, output_directory, as_json)
+    runs.run_scenario(scenario, partial(simulate_scenario, scenario, worker_count), output_directory, as_json)

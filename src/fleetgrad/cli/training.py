@@ -86,7 +86,8 @@ def update_job(
     config, client = load_scenario(scenario_path, overrides or ()).job, AdminClient(directory)
     status = client.get_status()
     current, (current_config, spec) = client.read_job(status.job_index), client.get_job()
-    job = Job(config, capture_job_update(config, current, spec).inputs)
+    captured = capture_job_update(config, current, spec)
+    job = Job(captured.config, captured.inputs)
     changes = list_job_changes(current, job)
     check_job_changes(changes)
     version, entry_index = status.version, None

@@ -12,13 +12,14 @@ Divergence = Annotated[float, Meta(gt=0, le=1000)]
 """A mean KL divergence per step of an episode."""
 MAX_HIDDEN_WEIGHT_COUNT = 2**24
 MAX_LAYER_COUNT = 64
+MAX_BLOCK_COUNT = 32_768
 
 
 class PolicyConfig(Section, frozen=True):
     hidden_sizes: tuple[Annotated[int, Meta(ge=1, le=65_536)], ...] = (448, 448)
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
-    block_count: Annotated[int, Meta(ge=1, le=32_768)] = 512
-    """A power of two. With 1, a block is the whole parameter vector."""
+    block_count: Annotated[int, Meta(ge=1, le=MAX_BLOCK_COUNT)] | None = None
+    """A power of two. With 1, a block is the whole parameter vector. If None, it follows the network size."""
     lattice_step: Annotated[float, Meta(gt=0, le=1)] = 2**-6
     gradient_bits: Literal[2, 4, 8, 16] = 4
     action_std: Annotated[float, Meta(ge=0, le=2)] = 0.0
@@ -32,7 +33,7 @@ class PolicyConfig(Section, frozen=True):
     """
 
     def __post_init__(self) -> None:
-        if self.block_count & (self.block_count - 1):
+        if self.block_count and self.block_count & (self.block_count - 1):
             raise ValueError(f"block_count={self.block_count} is not a power of two")
         if self.initial_weights and self.initial_schedule not in ("", "none"):
             raise ValueError(f"initial_schedule={self.initial_schedule!r} conflicts with initial_weights")
@@ -48,10 +49,10 @@ class LearningConfig(Section, frozen=True):
     """docs/algorithm.md explains each setting."""
 
     algorithm: str = "default"
-    episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 64
-    """The return that undetectable attackers can cost falls as one over this count."""
-    discount: Annotated[float, Meta(ge=0, le=1)] = 0.0
-    """If 0, it follows the episode length: 1 up to 100 steps, then a lookahead of a quarter of an episode."""
+    episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 0
+    """0, which no scenario can state, is an omitted key until `resolve_job` chooses a count for the task."""
+    discount: Annotated[float, Meta(ge=0, le=1)] | None = None
+    """If None, 1 for episodes of up to 100 steps, and otherwise a lookahead of a quarter of an episode."""
     step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0
     """In the Fisher metric, per unit of mean normalized advantage. `learning.schedule` adapts it."""
     step_decay_versions: Annotated[float, Meta(gt=0)] = 35.0

@@ -24,5 +24,8 @@ def migrate_job(table: dict[str, Any]) -> JobConfig:
     learning = {
         RENAMED_LEARNING_KEYS.get(key, key): value for key, value in table.get("learning", {}).items()
     }
+    is_before_release_0_5 = "initial_schedule" not in table.get("policy", {})  # a stored job has every key
+    if is_before_release_0_5 and learning.get("discount") == 0:
+        learning["discount"] = None  # 0 selected the automatic discount
     known_table = _drop_unknown_keys(table | {"learning": learning}, inspect.type_info(JobConfig))
     return msgspec.convert(known_table, JobConfig)

@@ -4,7 +4,7 @@ import math
 import tomllib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, Self
 
 from msgspec import Meta, field
 from msgspec.structs import replace
@@ -30,6 +30,19 @@ class JobConfig(Section, frozen=True):
     policy: PolicyConfig = field(default_factory=PolicyConfig)
     learning: LearningConfig = field(default_factory=LearningConfig)
     coordinator: CoordinatorConfig = field(default_factory=CoordinatorConfig)
+
+    def apply_defaults(self, block_count: int | None, episodes_per_gradient: int) -> Self:
+        """Return a copy that has these values where the scenario omits the key."""
+        episodes_per_gradient = self.learning.episodes_per_gradient or episodes_per_gradient
+        return replace(
+            self,
+            policy=replace(self.policy, block_count=self.policy.block_count or block_count),
+            learning=replace(self.learning, episodes_per_gradient=episodes_per_gradient),
+        )
+
+    def inherit_defaults(self, committed: "JobConfig") -> Self:
+        """Keep the values that a cluster chose for the omitted keys, whichever release created it."""
+        return self.apply_defaults(committed.policy.block_count, committed.learning.episodes_per_gradient)
 
 
 class NetworkOutage(Section, frozen=True):

@@ -13,7 +13,7 @@ from fleetgrad.policy.update_codec import encode_update
 
 
 def create_genesis_entry(job: JobConfig, unix_time: float = 0.0, rollout: Rollout | None = None) -> bytes:
-    _, inputs, task, basis = capture_job(job)
+    job, inputs, task, basis = capture_job(job)
     config = job.coordinator
     genesis = Genesis(
         msgspec.json.encode(job),

@@ -28,7 +28,7 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import find_probe_difference, run_probe
 from fleetgrad.envs.task import ObservationField, Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.factory import create_basis, create_learner
+from fleetgrad.learning.factory import create_basis, create_learner, resolve_job
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
@@ -137,11 +137,12 @@ def _check_dimensions(config: JobConfig, task: Task, spec: PolicySpec) -> None:
 def capture_job(config: JobConfig) -> LoadedJob:
     """Read the input files and run the environment of a new cluster's job."""
     calendar, task = _read_task(config.environment)
-    return _capture_inputs(config, calendar, task, create_basis(config.policy, task))
+    return _capture_inputs(resolve_job(config, task), calendar, task, create_basis(config.policy, task))
 
 
 def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> LoadedJob:
     """Like `capture_job`, but keep the initial weights and the observation scaling of `current`."""
+    config = config.inherit_defaults(current.config)
     check_job_changes(list_job_changes(Job(current.config, None), Job(config, None)))
     fields = list(current.inputs.observation_schema.values()) if current.inputs else []
     environment = _apply_scaling(config.environment, fields)

@@ -30,16 +30,17 @@ def compute_discounted_sums(values: FloatArray, discount: float) -> FloatArray:
     return sums
 
 
-def compute_return_residuals(trajectories: Trajectories, discount: float) -> FloatArray:
+def compute_return_residuals(trajectories: Trajectories, discount: float | None) -> FloatArray:
     """Return each step's return minus a baseline, with shape (episodes, steps) and zero in the padding.
 
     The baseline is the mean return at that step plus a ridge regression on the observation, scaled by two
     powers of the remaining time. It is fitted on other episodes only, so it adds no bias.
-    A `discount` of 0 selects `choose_discount` of the longest episode.
+    A `discount` of None selects `choose_discount` of the longest episode.
     """
     active = trajectories.active
     episode_count, step_count, observation_size = trajectories.observations.shape
-    discount = discount or choose_discount(int(active.sum(axis=1).max()))
+    if discount is None:
+        discount = choose_discount(int(active.sum(axis=1).max()))
     returns = compute_discounted_sums(trajectories.rewards * active, discount)
     remaining = np.linspace(1, 0, step_count, endpoint=False)[:, None]
     # Columns: the features, the return, then 1. Episode e is in fold e % _FOLD_COUNT; the padding is zero.
@@ -93,7 +94,7 @@ def subtract_seed_baseline(residuals: FloatArray, active: BoolArray) -> FloatArr
     return result
 
 
-def compute_advantages(trajectories: Trajectories, discount: float) -> FloatArray:
+def compute_advantages(trajectories: Trajectories, discount: float | None) -> FloatArray:
     """Return `compute_return_residuals` with a sum of squares of one, unless they are all zero.
 
     The normalization makes an honest gradient's covariance about the Fisher matrix, whatever the scale of

@@ -47,13 +47,13 @@ class EstimatorOptions(TypedDict):
     """The keyword arguments of `estimate_gradients`."""
 
     episode_count: int
-    discount: float
+    discount: float | None
     population: NotRequired[Population]
     action_std: NotRequired[float | None]
 
 
 def compute_full_gradient(
-    spec: PolicySpec, parameters: FloatArray, trajectories: Trajectories, *, discount: float
+    spec: PolicySpec, parameters: FloatArray, trajectories: Trajectories, *, discount: float | None
 ) -> FloatArray:
     """Return the ascent direction over all parameters from one controller's episodes under `parameters`."""
     return compute_weighted_score(spec, parameters, trajectories, compute_advantages(trajectories, discount))
@@ -95,7 +95,10 @@ class MemberGradient(NamedTuple):
 
 
 def _iterate_score_terms(
-    spec: PolicySpec, member_parameters: Sequence[FloatArray], trajectories: Trajectories, discount: float
+    spec: PolicySpec,
+    member_parameters: Sequence[FloatArray],
+    trajectories: Trajectories,
+    discount: float | None,
 ) -> Iterator[StepTerms]:
     """Yield each member's advantages and the gradients of its log probabilities."""
     for parameters, episodes in zip(
@@ -136,7 +139,7 @@ def estimate_gradients(
     rng: np.random.Generator,
     *,
     episode_count: int,
-    discount: float,
+    discount: float | None,
     population: Population = "fleet",
     action_std: float | None = None,
 ) -> Iterator[MemberGradient]:

@@ -30,7 +30,6 @@ def create_demo_scenario(core_count: int, training_seconds: float) -> Scenario:
     settings = {
         "hours": training_seconds * time_scale / 3600,
         "coordinator.time_scale": time_scale,
-        "learning.episodes_per_gradient": min(64, max(8, 4 * core_count)),
         "fleet.online_count": online_count,
         "fleet.enrolled_count": online_count * 20 // 3,
         "evaluation.episode_count": min(2000, 250 * core_count),

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, Step
 from fleetgrad.envs.factory import create_task
@@ -133,7 +132,7 @@ def _describe_iteration(index: int, result: StepResult | None) -> Round:
 
 def _create_initial_parameters(scenario: Scenario) -> FloatArray:
     """Return version 0 of the default algorithm with the default blocks."""
-    config = replace(scenario.policy, block_count=PolicyConfig().block_count)
+    config = replace(scenario.policy, block_count=None)
     task = create_task(scenario.environment)
     basis = create_basis(config, task)
     return basis.reconstruct(create_initial_coefficients(config, basis, task))
@@ -142,7 +141,7 @@ def _create_initial_parameters(scenario: Scenario) -> FloatArray:
 def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: ProgressCallback) -> RunResult:
     start_time = time.monotonic()
     trainer = _FullGradientTrainer(scenario, _create_initial_parameters(scenario))
-    basis, config = trainer.basis, scenario.fedpg_br
+    scenario, basis, config = trainer.scenario, trainer.basis, scenario.fedpg_br
     iteration_seconds = config.iteration_rounds * scenario.coordinator.round_seconds
     iteration_count = max(int(scenario.hours * 3600 / iteration_seconds + 1e-9), 1)
     network = BroadcastNetwork(trainer, iteration_seconds, iteration_count)
@@ -183,9 +182,13 @@ def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: Progres
             rounds.append(_describe_iteration(version, result))
             step_count += result is not None
             closed_counts = range(version * config.iteration_rounds, (version + 1) * config.iteration_rounds)
-            if any(recorder.is_due(count + 1) for count in closed_counts) or version + 1 == iteration_count:
+            if any(recorder.is_due(count + 1) for count in closed_counts):
                 parameters = basis.reconstruct(history.get_coefficients(version + 1))
                 recorder.record_policy(close_time, step_count, parameters)
-            report_progress(Progress(close_time, step_count, recorder.latest_return, rounds[-1].pause_reason))
+            progress = Progress(close_time, step_count, recorder.latest_return, rounds[-1].pause_reason)
+            if report_progress(progress):
+                break
+        parameters = basis.reconstruct(history.get_coefficients(history.version))
+        recorder.record_policy(close_time, step_count, parameters)
         report = recorder.create_report(network.statistics, rounds, time.monotonic() - start_time)
     return RunResult(report, trainer.task, basis.spec, parameters)

@@ -20,7 +20,7 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task, get_training_task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.estimator import estimate_block_gradients
-from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.factory import create_basis, resolve_job
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
@@ -64,10 +64,10 @@ class Trainer:
     """The task, basis and attacks of a scenario, shared by the controllers of one process."""
 
     def __init__(self, scenario: Scenario) -> None:
-        self.scenario = scenario
         environment = scenario.environment
         self._calendar = read_calendar(environment.calendar) if environment.calendar else None
         self.task = create_task(environment, self._calendar)
+        self.scenario = resolve_job(scenario, self.task)
         self.basis = create_basis(scenario.policy, self.task)
         self._settings = create_device_settings(scenario, self.basis.spec.action_std)
         self._settings_version = 0

@@ -25,7 +25,7 @@ from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.shard import Provisioning
 from fleetgrad.simulation.statistics import FleetStatistics
-from fleetgrad.simulation.workers import WorkerPool, count_usable_cores
+from fleetgrad.simulation.workers import CONTEXT, WorkerPool, count_usable_cores
 
 _CPU_SECONDS_PER_EPISODE = 0.001
 """For the default policy, with a margin."""
@@ -45,6 +45,7 @@ def _check_no_real_devices(client: AdminClient) -> None:
 def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
     """Combine the scenario's fleet and environment with the cluster's learning and coordinator settings."""
     job, spec = client.get_job()
+    scenario = scenario.inherit_defaults(job)
     policy = replace(scenario.policy, action_std=spec.action_std)  # replies bring the current value
     trainer = Trainer(replace(scenario, policy=policy, learning=job.learning, coordinator=job.coordinator))
     advice = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
@@ -91,26 +92,27 @@ def _watch_training(
     recorder: RunRecorder,
     start_time: float,
     report_progress: ProgressCallback,
-) -> None:
-    """Report progress and evaluate the served policy until the scenario ends. An outage only leaves a gap."""
+) -> float:
+    """Report progress and evaluate the served policy. Return the fleet time at which the run ends."""
     config, end_seconds = trainer.scenario.coordinator, trainer.scenario.hours * 3600
     interval_seconds = max(
         trainer.scenario.evaluation.interval_rounds * config.round_seconds,
         _MIN_EVALUATION_INTERVAL_SECONDS * config.time_scale,
     )
-    next_evaluation_seconds = interval_seconds
+    next_evaluation_seconds, version, pause_reason = interval_seconds, 0, ""
     while (fleet_seconds := (time.monotonic() - start_time) * config.time_scale) < end_seconds:
-        with contextlib.suppress(UnavailableError):
+        with contextlib.suppress(UnavailableError):  # an outage only leaves a gap
             status = client.get_status(requires_quorum=False)
-            report_progress(
-                Progress(fleet_seconds, status.version, recorder.latest_return, status.pause_reason)
-            )
+            version, pause_reason = status.version, status.pause_reason
             if fleet_seconds >= next_evaluation_seconds:
                 version, coefficients = client.get_coefficients()
                 recorder.record_policy(fleet_seconds, version, trainer.basis.reconstruct(coefficients))
                 next_hour_seconds = 3600 * (fleet_seconds // 3600 + 1)
                 next_evaluation_seconds = min(fleet_seconds + interval_seconds, next_hour_seconds)
+        if report_progress(Progress(fleet_seconds, version, recorder.latest_return, pause_reason)):
+            return (time.monotonic() - start_time) * config.time_scale
         time.sleep(_POLL_INTERVAL_SECONDS)
+    return end_seconds
 
 
 def run_live_fleet(
@@ -135,8 +137,10 @@ def run_live_fleet(
     provisioning = create_provisioning(scenario, client)
     member_indexes = range(machine_index, scenario.fleet.enrolled_count, machine_count)
     worker_count = worker_count or _choose_worker_count(scenario, machine_count)
+    end_seconds = CONTEXT.RawValue("d", scenario.hours * 3600)
+    shared_arguments = (history_directory, trainer_type, end_seconds)
     argument_lists = [
-        (scenario, provisioning, member_indexes[index::worker_count], history_directory, trainer_type)
+        (scenario, provisioning, member_indexes[index::worker_count], *shared_arguments)
         for index in range(worker_count)
     ]
     with WorkerPool(LiveWorker, argument_lists) as pool:
@@ -152,15 +156,15 @@ def run_live_fleet(
         start_time = time.monotonic()
         pool.start_call("run", start_time)
 
-        def check_workers(progress: Progress) -> None:
+        def check_workers(progress: Progress) -> bool | None:
             pool.raise_if_failed()
-            report_progress(progress)
+            return report_progress(progress)
 
-        _watch_training(client, trainer, recorder, start_time, check_workers)
+        end_seconds.value = _watch_training(client, trainer, recorder, start_time, check_workers)
         statistics = FleetStatistics.combine(pool.wait_for_results())
     version, coefficients = client.get_coefficients()
     parameters = basis.reconstruct(coefficients)
-    recorder.record_policy(scenario.hours * 3600, version, parameters)
+    recorder.record_policy(end_seconds.value, version, parameters)
     rounds = _iterate_rounds(client, first_index)
     report = recorder.create_report(statistics, rounds, time.monotonic() - wall_start_time)
     return RunResult(report, trainer.task, basis.spec, parameters)

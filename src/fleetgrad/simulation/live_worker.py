@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import gc
 import os
 import socket
@@ -42,7 +43,10 @@ class LiveWorker:
         member_indexes: range,
         history_directory: Path | None,
         trainer_type: type[Trainer],
+        end_seconds: ctypes.c_double,
     ) -> None:
+        """`end_seconds` is the fleet time at which the run ends. The parent process can lower it."""
+        self._end_seconds = end_seconds
         self._scenario, self._provisioning = scenario, provisioning
         self._trainer = trainer = trainer_type(scenario)
         self._get_learner = cache(
@@ -71,13 +75,13 @@ class LiveWorker:
         return (time.monotonic() - self._start_time) * self._scenario.coordinator.time_scale
 
     async def _run(self) -> None:
-        time_scale, end_time = self._scenario.coordinator.time_scale, self._scenario.hours * 3600
+        time_scale = self._scenario.coordinator.time_scale
         self._has_new_events = asyncio.Event()
         async with open_shared_transport(
             self._scenario.fleet.transport, self._provisioning.replicas, time_scale
         ) as self._transport:
             gradient_task = asyncio.create_task(self._compute_gradients())
-            while self._get_fleet_time() < end_time and os.getppid() == self._parent_pid:
+            while self._get_fleet_time() < self._end_seconds.value and os.getppid() == self._parent_pid:
                 if gradient_task.done():
                     gradient_task.result()
                 self._has_new_events.clear()

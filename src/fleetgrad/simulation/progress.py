@@ -17,7 +17,8 @@ class Progress:
     pause_reason: str
 
 
-ProgressCallback = Callable[[Progress], None]
+ProgressCallback = Callable[[Progress], bool | None]
+"""Returns True to end the run early, with the result so far."""
 
 
 @dataclass(frozen=True)

@@ -49,6 +49,7 @@ _EPISODES_PER_DUE_BATCH = 64
 """The round waits for its slowest batch, so these are small."""
 _EPISODES_PER_EARLY_BATCH = 128
 """A larger batch shares more of the environment's overhead."""
+_MAX_STEPS_PER_BATCH = 16_000
 _CORES_PER_RESERVED_CORE = 16
 """The learning step is on the critical path of a large machine, so it should not wait for a core."""
 _ONLINE_AGENTS_PER_SHARD = 50
@@ -96,6 +97,11 @@ def _count_rounds_over_bound(archive: Archive, trainer: Trainer) -> int:
         adversary_count = sum(trainer.is_adversary(index - 1) for index in agent_indexes.tolist())
         round_count += body.step is not None and adversary_count > body.adversary_bound
     return round_count
+
+
+def _choose_batch_size(trainer: Trainer, episode_count: int) -> int:
+    episode_count = min(episode_count, math.ceil(_MAX_STEPS_PER_BATCH / trainer.task.horizon))
+    return math.ceil(episode_count / trainer.scenario.learning.episodes_per_gradient)
 
 
 class _Fleet:
@@ -150,7 +156,7 @@ class _Fleet:
     def _create_batches(self, jobs: list[RoutedJob], episode_count: int) -> list[JobBatch]:
         """Keep equal versions together, whichever worker's members the jobs belong to."""
         jobs.sort(key=lambda routed: (routed.job.base_version, routed.job.member_index))
-        size = math.ceil(episode_count / self._trainer.scenario.learning.episodes_per_gradient)
+        size = _choose_batch_size(self._trainer, episode_count)
         return [
             JobBatch(next(self._batch_numbers), jobs[start : start + size])
             for start in range(0, len(jobs), size)
@@ -169,7 +175,7 @@ class _Fleet:
 def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: ProgressCallback) -> RunResult:
     start_time = time.monotonic()
     trainer = Trainer(scenario)
-    basis, round_seconds = trainer.basis, scenario.coordinator.round_seconds
+    scenario, basis, round_seconds = trainer.scenario, trainer.basis, scenario.coordinator.round_seconds
     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
     server_private_key = hashlib.blake2b(
         f"simulation {scenario.seed}".encode(), digest_size=KEY_SIZE
@@ -185,7 +191,9 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     shard_count = min(math.ceil(scenario.fleet.online_count / _ONLINE_AGENTS_PER_SHARD), _MAX_SHARD_COUNT)
     member_ranges = [range(index, scenario.fleet.enrolled_count, shard_count) for index in range(shard_count)]
     reserved_count = worker_count // _CORES_PER_RESERVED_CORE
-    worker_count = min(worker_count - reserved_count, shard_count)
+    batch_count = scenario.fleet.online_count // _choose_batch_size(trainer, _EPISODES_PER_DUE_BATCH)
+    # A worker without a shard still computes gradients.
+    worker_count = min(worker_count - reserved_count, max(shard_count, batch_count))
     fills_large_machine = reserved_count > 0 and worker_count + reserved_count == count_usable_cores()
     round_count = max(round(scenario.hours * 3600 / round_seconds), 1)
     failover_seconds = 60 * scenario.failover_interval_minutes
@@ -219,11 +227,14 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                 for record in decode_manifest(body.manifest):
                     trainer.record_outcome(record.agent_index - 1, OutcomeCode(record.code).name.lower())
                 version = archive.state.version
-                if recorder.is_due(closed_count) or closed_count == round_count:
+                if recorder.is_due(closed_count):
                     parameters = basis.reconstruct(archive.get_coefficients(version))
                     recorder.record_policy(close_time, version, parameters)
-                report_progress(Progress(close_time, version, recorder.latest_return, body.pause_reason))
-            pool.start_call("get_statistics", round_count * round_seconds)
+                if report_progress(Progress(close_time, version, recorder.latest_return, body.pause_reason)):
+                    break
+            parameters = basis.reconstruct(archive.get_coefficients(version))
+            recorder.record_policy(close_time, version, parameters)
+            pool.start_call("get_statistics", close_time)
             statistics = FleetStatistics.combine(chain(*pool.wait_for_results()))
         report = recorder.create_report(statistics, archive.iterate_rounds(0), time.monotonic() - start_time)
         report.rounds_over_adversary_bound = _count_rounds_over_bound(archive, trainer)

@@ -25,7 +25,8 @@ def count_usable_cores() -> int:
 
 
 def _serve_calls(connection: Connection, factory: Callable[..., object], arguments: tuple[Any, ...]) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent ends its workers
+    for signal_number in (signal.SIGINT, signal.SIGTERM):  # either can be sent to the whole process group
+        signal.signal(signal_number, signal.SIG_IGN)  # the parent ends its workers
     try:
         target = factory(*arguments)
         threadpool_limits(1)

@@ -96,6 +96,7 @@ def check_existing_cluster(
     if job is None:
         return
     current, spec, coordinator_configs = _read_local_job(layout, addresses)
+    job = job.inherit_defaults(current.config)
     changes = [
         f"coordinator.{key}={value!r}"
         for key, value in msgspec.structs.asdict(current.config.coordinator).items()
