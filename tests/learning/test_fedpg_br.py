@@ -12,13 +12,13 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.learning.fedpg_br import AdamState, FedPgBrLearner, compute_gradient_pair
-from fleetgrad.learning.fedpg_br_basis import ParameterBasis
-from fleetgrad.learning.fedpg_br_filter import (
+from fleetgrad.learning.fedpg_br.basis import ParameterBasis
+from fleetgrad.learning.fedpg_br.filter import (
     compute_squared_distances,
     filter_gradients,
     select_within_radius,
 )
+from fleetgrad.learning.fedpg_br.learner import AdamState, FedPgBrLearner, compute_gradient_pair
 from fleetgrad.learning.interface import GradientBatch, StepContext
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.heads import create_head

@@ -19,8 +19,8 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, Step
 from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.learning.fedpg_br import FedPgBrLearner
-from fleetgrad.learning.fedpg_br_basis import ParameterBasis
+from fleetgrad.learning.fedpg_br.basis import ParameterBasis
+from fleetgrad.learning.fedpg_br.learner import FedPgBrLearner
 from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
 from fleetgrad.policy.basis import BlockBasis

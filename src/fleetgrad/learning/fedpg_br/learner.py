@@ -13,8 +13,8 @@ from fleetgrad.envs.task import Task
 from fleetgrad.estimation.advantages import compute_advantages
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.estimation.trajectories import Trajectories, collect_trajectories
-from fleetgrad.learning.fedpg_br_basis import ParameterBasis
-from fleetgrad.learning.fedpg_br_filter import compute_squared_distances, filter_gradients
+from fleetgrad.learning.fedpg_br.basis import ParameterBasis
+from fleetgrad.learning.fedpg_br.filter import compute_squared_distances, filter_gradients
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers

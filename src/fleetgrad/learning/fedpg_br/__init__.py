@@ -1,0 +1,1 @@
+"""FedPG-BR (Fan et al., 2021), the published baseline."""
