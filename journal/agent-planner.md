@@ -134,3 +134,38 @@ replicas from 72 to 32 s. The extra probes hurt slow links. In the power-cut tes
 In a starved storm, all 750 agents that took over 40 s had one history: a timeout at a live but busy replica, a request to the dead
 one, the late reply that brought them back, and then the dead replica's timeout, which sent them to it again. A failure now counts
 only against the replica in use.
+
+## Two round trips for any absence
+
+The goal was 85% of the windows for a 600 s link with two-hour sessions. It is missed. A session that spends `k` round trips of
+1,200 s before its first submission keeps `exp(-k / 6)` of its windows: 85% for one, 72% for two, 61% for three, before any loss.
+Release 0.4.0 spent two to five: the cookie, eight parts, the rest, and one more for each lost part.
+
+On a link with a round trip of 300 s or more, the agent now pads its fetches after 30 silent minutes, so the first part and the
+download's target come with the cookie. It then asks for all other parts and for a fresh version at once, and for up to 24 parts twice.
+The runs have 40 agents, 2% loss and 46 fleet hours on one seed.
+
+| `rotation_versions`, window | Before | Padding alone | And the burst and the copies | And no parts of a short download |
+|---|---|---|---|---|
+| 120, 24 | 0.61 | 0.65 | 0.68 | 0.69, with a window of 12 |
+| 20, 12 | 0.46 | 0.55 | 0.57 | 0.59 |
+| 30, 12 | | | | 0.62; 0.68 with no loss |
+
+Ignoring the budget's pacing and copying up to 40 parts gave 0.64 for 0.62, and was dropped.
+
+One round trip needs as many padded bytes up as come down, and requests that agree on a version although they arrive up to eight
+rounds apart. The best design found asks for each block separately, since a completed block is the same in every later version. It
+was not built. By the formula it reaches about 0.85 at a rotation of 120, and only if gradients also wait at the gateway until the
+lag limit. At a rotation of 30 it would cost 135 KB per session, two fifths of the sessions would exceed the budget, and the estimate is 0.76.
+
+## Rotations shorter than the lag limit
+
+Wrong guess: four blocks per submission would cover every case with no prediction. Only two blocks of the default policy fit a
+datagram. The agent now sends the block that it expects in its slot. The other is its base version's if rounds were pausing, and
+otherwise a neighbour. A submission that arrived early was at first refused as stale in its predecessor's slot; it now stays queued.
+
+| `rotation_versions` | Share of slots at 0.5, 200 and 600 s | The same for agents of release 0.4.0 |
+|---|---|---|
+| 120 | 1.00, 0.99, 0.99 | 1.00, 1.00, 0.99 |
+| 30 | 1.00, 1.00, 1.00 | 1.00, 0.96, 0.59 |
+| 20 | 1.00, 1.00, 0.99 | 0.99, 0.53, 0.45 |
