@@ -85,9 +85,9 @@ def test_night_commits_without_refusals_if_the_same_agents_stay_online(fleet):
     assert len(fleet.coordinator.learner.last_batch.agent_indexes) == last_round.row_count
 
 
-@pytest.mark.parametrize("honest_count", [250, 400, 600])
-def test_cutting_honest_agents_off_does_not_exceed_the_bound(fleet, honest_count):
-    assert fleet.run_rounds([honest_count] * 5 * ROUNDS_PER_HOUR) > 0.7
+@pytest.mark.parametrize(("honest_count", "min_share"), [(250, 0.1), (400, 0.7), (600, 0.7)])
+def test_cutting_honest_agents_off_does_not_exceed_the_bound(fleet, honest_count, min_share):
+    assert fleet.run_rounds([honest_count] * 5 * ROUNDS_PER_HOUR) > min_share
     assert fleet.violation_count <= 4
 
 
@@ -96,6 +96,13 @@ def test_vanished_fleet_pauses_until_it_returns(fleet, honest_count):
     assert fleet.run_rounds([honest_count] * 6 * ROUNDS_PER_HOUR) <= (0.2 if honest_count else 0)
     assert fleet.population == USUAL_COUNT
     assert fleet.run_rounds([800] * 3) == 1
+
+
+def test_rows_that_stay_pending_do_not_lower_the_population(fleet):
+    config = replace(fleet.coordinator.state.config, min_accepted_count=600)
+    fleet.coordinator.commit(Reconfiguration(config))
+    assert fleet.run_rounds([300] * 3 * ROUNDS_PER_HOUR) == 0
+    assert fleet.population == USUAL_COUNT
 
 
 def test_abstaining_adversaries_lower_the_population_only_slightly(fleet):

@@ -14,7 +14,7 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.slots import choose_first_window_rounds, choose_window_rounds, plan_window_rounds
-from fleetgrad.coordinator.state import State
+from fleetgrad.protocol.messages import OutcomeCode
 
 MIN_PARTICIPATION = 0.85
 """The population falls only to the active count divided by this: some online agents miss their slot."""
@@ -56,10 +56,12 @@ def count_active_agents(committed: CommittedState, forecast: Forecast, row_count
     return max(active_count, min(row_count, forecast.population))
 
 
-def advance_forecast(state: State, forecast: Forecast, active_count: int) -> tuple[int, Forecast]:
+def advance_forecast(
+    committed: CommittedState, forecast: Forecast, active_count: int
+) -> tuple[int, Forecast]:
     """Return the next window's length and its forecast, given the `active_count` of the current window."""
-    config = state.config
-    forecast = _update_population(state, forecast, active_count)
+    state, config = committed.state, committed.state.config
+    forecast = _update_population(committed, forecast, active_count)
     expected_count = forecast.population
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
         expected_count = max(active_count, round(MIN_PARTICIPATION * forecast.population))
@@ -71,8 +73,17 @@ def advance_forecast(state: State, forecast: Forecast, active_count: int) -> tup
     return next_rounds, replace(forecast, window_rounds=planned_rounds)
 
 
-def _update_population(state: State, forecast: Forecast, active_count: int) -> Forecast:
-    config = state.config
+def _count_decided_rows_per_window(committed: CommittedState) -> float:
+    """Unlike the active count, this leaves out the rows that departed agents left pending in a pause."""
+    windows, row_count = committed.state.windows, 0
+    for body in committed.iterate_rounds(max(windows[0].first_round - 1, 0)):
+        table = decode_manifest_table(body.manifest)
+        row_count += min(int((table["code"] != OutcomeCode.STALE).sum()), body.row_count)
+    return row_count / len(windows)
+
+
+def _update_population(committed: CommittedState, forecast: Forecast, active_count: int) -> Forecast:
+    state, config = committed.state, committed.state.config
     window_seconds = state.window.round_count * config.round_seconds
     min_population = math.ceil(MIN_POPULATION_FRACTION * config.min_active_agents)
     arrival_seconds, decayed_population = forecast.arrival_seconds, 0.0
@@ -81,7 +92,8 @@ def _update_population(state: State, forecast: Forecast, active_count: int) -> F
         is_count_trusted = arrival_seconds >= ARRIVAL_SECONDS
     else:
         # Only a count in which honest agents outnumber the assumed adversaries may lower that assumption.
-        is_count_trusted = active_count > 2 * config.max_adversary_fraction * forecast.population
+        decided_count = min(active_count, _count_decided_rows_per_window(committed))
+        is_count_trusted = decided_count > 2 * config.max_adversary_fraction * forecast.population
         decayed_population = forecast.population * 0.5 ** (window_seconds / HALF_LIFE_SECONDS)
     # One low window lowers nothing: the fleet may have vanished during it.
     recent_count = max(active_count, state.active_count)

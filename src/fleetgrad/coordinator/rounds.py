@@ -226,7 +226,7 @@ def compute_round(
     active_count, next_window_rounds, forecast = state.active_count, 0, read_forecast(committed)
     if state.round_index == state.window.last_round:
         active_count = count_active_agents(committed, forecast, row_count)
-        next_window_rounds, forecast = advance_forecast(state, forecast, active_count)
+        next_window_rounds, forecast = advance_forecast(committed, forecast, active_count)
     body = Round(
         round_index=state.round_index,
         step=step,
