@@ -24,7 +24,7 @@ There were three virtual machines with 2 cores each, and 3,000 agents on a fourt
 |---|---|---|---|---|
 | 3 ms | 3.5.30 | 30 | 1.27, 1.11 | 0 |
 | 80 ms | 3.5.30 | 30 | **3.08, 3.07**, 1.49 | 2 |
-| 3 ms, with the fixes below | 3.4.16 | 14 | 1.35, 1.16 | 0 |
+| 3 ms, with the fixes below | 3.4.16 | 17 | 1.35, 1.16 | 0 |
 | 80 ms, with the fixes below | 3.4.16 | 30 | 2.21, 2.03, 1.97 | 0 |
 
 **The two pauses** had about 55% and 70% of the usual rows, shortly after a replica had thawed. Reading the code found two causes. The mirror sleeps for
@@ -59,3 +59,16 @@ schedule are never hedged, because they arrive in storms.
 | 0.4.0 | 6.2 s | 567,000 | 21,900 |
 
 The releases differ in more than the hedge, which cannot explain fewer bytes. The request count shows that it adds none.
+
+## Slow disks
+
+All three disks were capped at once, under the 3,000 agents above.
+
+| Operations a second | `disk_sync_seconds` | Requests | Refused |
+|---|---|---|---|
+| 300 | 0.001 | 9,300 | 0 |
+| 100 | 0.09 | 10,200 | 0 |
+| 40 | 0.20 | 6,100 | 11% |
+
+Versions kept their pace in all three. The stated limit is 50 ms, so that the warning comes before the first refusal. The supervisor syncs a page of its own: etcd's histogram
+would need a parser and a window, and shows nothing while a sync hangs or etcd is stopped.

@@ -9,7 +9,7 @@ from collections import deque
 from pathlib import Path
 
 MAX_DISK_SYNC_SECONDS = 0.05
-"""Fetches wait for up to four syncs, and an etcd election for several more (journal/silent-failover.md)."""
+"""Gateways refused no request at 0.09 s, and a tenth of them at 0.2 s (journal/silent-failover.md)."""
 _INTERVAL_SECONDS = 2.0
 _SAMPLE_COUNT = 15
 _PAGE = bytes(4096)
