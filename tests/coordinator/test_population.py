@@ -120,6 +120,13 @@ def test_adversaries_alone_never_become_the_fleet():
     assert Fleet().run_rounds([0] * 6 * ROUNDS_PER_HOUR) == 0
 
 
+def test_adversaries_alone_cannot_commit_after_a_slow_cut_off(fleet):
+    fleet.run_rounds(range(800, 0, -8))
+    fleet.run_rounds([0] * 6)
+    assert fleet.run_rounds([0] * 2 * ROUNDS_PER_HOUR) == 0
+    assert fleet.run_rounds([800] * 3) == 1
+
+
 def test_surge_that_ends_does_not_pause_for_ever(fleet):
     fleet.run_rounds([2800] * 14)
     fleet.run_rounds([800] * 3 * ROUNDS_PER_HOUR)

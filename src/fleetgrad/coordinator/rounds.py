@@ -83,7 +83,11 @@ def _limit_remaining_agents(
     usual_bound = compute_adversary_bound(state.config, state.config.min_active_agents, slot_probability)
     remaining_bound = min(usual_bound, len(remaining_rows))
     # If almost all agents are remaining ones, leaving some out would not lower their share.
-    if 2 * remaining_bound < len(rows) or 2 * (len(rows) - len(remaining_rows)) <= bound:
+    has_other_agents = 2 * (len(rows) - len(remaining_rows)) > bound
+    max_adversary_count = state.config.max_adversary_fraction * state.config.min_active_agents
+    if remaining_rows and not has_other_agents and state.active_count <= max_adversary_count:
+        return replace(selection, adversary_bound=usual_bound)  # the adversaries alone may be the fleet
+    if 2 * remaining_bound < len(rows) or not has_other_agents:
         return replace(selection, adversary_bound=max(bound, min(remaining_bound, (len(rows) - 1) // 2)))
     excess_count = min(len(remaining_rows) - bound, len(rows) - _compute_min_row_count(state.config, bound))
     excess = _sample_rows(remaining_rows, max(excess_count, 0))
