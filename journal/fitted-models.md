@@ -1,0 +1,62 @@
+# Fitting a controller's model
+
+**Problem.** In the earlier study, more data made the trained policy worse: gain 0.986 from 2 days, 0.980 from 7 and 0.979 from 14,
+against 0.987 with true models and 0.939 with nameplates. That fit predicted the temperature from the *measured* cooling.
+
+## The bias
+
+Under a thermostat the temperature hardly moves, and the noise in the measured cooling never moves it. A model explains that with
+too much capacitance. The setpoints are known exactly, so the fit now simulates building and thermostat from them, and treats both
+temperature and cooling as noisy outputs. A gap is then a missing error, and an override just another setpoint.
+
+600 buildings that were not used for tuning; both fits have the same logs and prior. The logs come from the schedule, with no added
+excitation, where the study's had 0.5 K. The error is that of the hourly power on a new day, over the mean power.
+
+| Days | From measured cooling: error | Bias of ln Ci, ln Ce | From setpoints: error | Bias of ln Ci, ln Ce |
+|---|---|---|---|---|
+| 0 | 19.6% | +0.11, +0.01 | 19.6% | +0.11, +0.01 |
+| 2 | 20.2% | +0.13, +0.16 | 10.4% | +0.02, 0.00 |
+| 7 | 22.6% | +0.17, +0.26 | 7.4% | -0.01, -0.02 |
+| 14 | 22.4% | +0.18, +0.31 | 6.3% | -0.02, 0.00 |
+| 28 | 22.2% | +0.19, +0.32 | 5.7% | -0.03, -0.01 |
+
+One bias remains. Irradiance is a forecast, which lowers the solar aperture by 0.13 and the ventilation resistance by 0.12 at 28 days.
+True irradiance removes both, and lowers the error only to 5.5%, so I left it.
+
+## Constants
+
+I first assumed the sensors' own noise, and more iterations made the model worse: the fit chased unmeasured gains. The score is the
+true return of the open-loop plan that is optimal on the model (true models -2.573, nameplates -2.778; 7 days).
+
+| Deviations: prior, temperature, load ratio | Other | Score |
+|---|---|---|
+| 0.6, 0.35, 0.06 | 3, 6 and 12 iterations | -2.656, -2.669, -2.674 |
+| 0.4, 0.35, 0.10 | 3, 4 and 10 iterations | -2.663, -2.663, -2.664 |
+| 0.4, 0.35, 0.10 | Error correlation 0 and 0.7, not 0.4 | -2.670, -2.664 |
+| 0.25, 0.35, 0.10 | | -2.654 |
+| 0.4, 0.6, 0.10 and 0.15 | | -2.657, -2.654 |
+
+I took 0.4, 0.6 and 0.12. A tighter prior suits only buildings that resemble it. On logs of OCHRE's three houses, the error of the next
+day's cooling is 0.60, 0.78 and 1.40 kW from nameplates, and 0.39, 0.42 and 0.54 kW from 14 days. A load deviation of 0.04 gives 0.39, 0.39
+and 0.32: the third house's air conditioner is far too large, so its load ratio is always small.
+
+Simulated controllers take 4 iterations and real ones 12. All days of a log are simulated side by side, each from the end of the day before
+in the previous iteration, which needs 24 sequential steps and not 168.
+
+## Faults
+
+The first design judged all days again after each fit. After a few faulty days the model had adapted to them, and the fault vanished.
+Now each day is judged once, the verdict is saved, and a faulty day never enters a later fit. A stuck value stays stuck until it moves.
+
+60 buildings, 3 sound days and then 3 days with the fault:
+
+| Fault | Days flagged, of 180 |
+|---|---|
+| None | 0 |
+| Constant temperature | 180 |
+| Load ratio always 0 | 179 |
+| Temperature 3 K too high | 176 |
+| Temperature 1 K too high | 0 |
+
+In OCHRE, two houses had no flagged day in 76. The third, which almost never needs cooling, had 5 false alarms; the model's temperature
+error there is 1.1 K.
