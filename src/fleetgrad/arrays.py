@@ -33,3 +33,8 @@ def compute_rows(compute_chunk: Callable[[slice], FloatArray], row_count: int, w
     rows = np.empty((row_count, width), np.float32)
     process_row_chunks(lambda chunk: np.copyto(rows[chunk], compute_chunk(chunk)), row_count)
     return rows
+
+
+def compute_row_norms(rows: FloatArray) -> FloatArray:
+    norms: FloatArray = np.sqrt(np.vecdot(rows, rows))
+    return norms

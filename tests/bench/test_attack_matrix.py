@@ -53,7 +53,7 @@ def test_default_retains_the_gain_under_attack(tmp_path):
 
 def test_the_same_check_fails_with_the_filter_disabled(tmp_path):
     results = run_reduced_matrix(tmp_path, "learning.algorithm=unfiltered", "hours=0.15")
-    assert list_failed_attacks(results) == list(ATTACKS)
+    assert list_failed_attacks(results) == ["ipm", "min_max"]  # the shrinkage alone withstands `alie`
 
 
 def test_shards_resume_from_files_and_refuse_another_scenario(tmp_path):

@@ -315,10 +315,10 @@ def test_revocation_is_reported(fleet, enrol_device):
     assert "REVOKED" in device.run_command("fetch", expected_status=1).error
 
 
-def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_wrong_scale(
+def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_large_scale(
     sanitized_directory, tmp_path
 ):
-    """The learner is the default one. A round needs four rows, so the Python agents set the median norm."""
+    """The learner is the default one. A round needs four rows, so the Python agents take part in each."""
     coordinator = create_small_fleet_config(round_seconds=1.0, min_window_rounds=1)
     job = JobConfig(
         learning=LearningConfig(episodes_per_gradient=EPISODE_COUNT),
@@ -334,7 +334,7 @@ def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_w
         for scale in (1, 30, 0.03, 1):
             command = device.create_command("submit", *device.write_gradient(scale)[1])
             outcomes[scale].append(json.loads(subprocess.run(command, capture_output=True).stdout)["outcome"])
-    assert outcomes == {1: ["APPLIED"] * 2, 30: ["FILTERED"], 0.03: ["FILTERED"]}
+    assert outcomes == {1: ["APPLIED"] * 2, 30: ["FILTERED"], 0.03: ["APPLIED"]}
 
 
 def test_discrete_policy_with_imported_weights_matches_python(sanitized_directory, tmp_path):

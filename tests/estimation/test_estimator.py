@@ -115,7 +115,7 @@ def test_members_with_different_parameters_get_the_gradients_of_their_own(enviro
 def test_default_policy_has_200000_parameters_and_the_tasks_exploration():
     spec = create_basis(PolicyConfig(), create_task(EnvironmentConfig())).spec
     assert spec.parameter_count >= 200_000
-    assert spec.action_std == 0.07
+    assert spec.action_std == 0.05
     assert create_basis(PolicyConfig(), TrackingTask()).spec.action_std == 0.3
     assert create_basis(PolicyConfig(action_std=0.5), TrackingTask()).spec.action_std == 0.5
 

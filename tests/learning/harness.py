@@ -1,6 +1,6 @@
 """A small task with a known optimum, and a fleet that trains on it without a coordinator."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -93,27 +93,36 @@ class Fleet:
         )
         return GradientBatch(np.concatenate(gradients), np.full(len(members), version), members, 10)
 
-    def commit_step(self, result, next_block_index=0):
-        version = self.context.parent_version + 1
-        self.versions[version] = self.versions[version - 1].add_deltas(
-            {self.context.block_index: result.delta}
+    def commit_step(self, result, rotation_rounds=1000):
+        version, round_index = self.context.parent_version + 1, self.context.round_index + 1
+        if result.rollback_version is not None:
+            self.versions[version] = self.versions[result.rollback_version]
+        elif result.pause_reason:
+            self.context = replace(self.context, round_index=round_index)
+            return
+        else:
+            self.versions[version] = self.versions[version - 1].add_deltas(
+                {self.context.block_index: result.delta}
+            )
+        self.context = StepContext(
+            version, round_index // rotation_rounds % 4, self, result.optimizer_state, round_index
         )
-        self.context = StepContext(version, next_block_index, self, result.optimizer_state)
 
-    def train_policy(self, round_count, *, lag=0, attack=None, rotation_rounds=1000):
-        for round_index in range(round_count):
+    def train_policy(self, round_count, *, lag=0, attack=None, adversary_count=8, rotation_rounds=1000):
+        for _ in range(round_count):
             batch = self.collect_batch(lag)
             if attack:
-                batch.gradients[:8] = attack(batch.gradients)
+                batch.gradients[:adversary_count] = attack(batch.gradients)
             self.learner.prepare_step(self.context)
             result = self.learner.compute_step(self.context, batch)
-            self.commit_step(result, (round_index + 1) // rotation_rounds % 4)
+            self.commit_step(result, rotation_rounds)
         return result
 
-    def evaluate_gain(self):
+    def evaluate_return(self, version=None):
+        parameters = self.basis.reconstruct(self.versions[version or self.context.parent_version])
+        indexes = np.arange(500)
+        return evaluate_returns(self.basis.spec, parameters, self.task, indexes, indexes).mean()
+
+    def evaluate_gain(self, version=None):
         """Return 0 for the initial policy and 1 for the best one."""
-        parameters, indexes = (
-            self.basis.reconstruct(self.versions[self.context.parent_version]),
-            np.arange(500),
-        )
-        return 1 + 3 * evaluate_returns(self.basis.spec, parameters, self.task, indexes, indexes).mean()
+        return 1 + 3 * self.evaluate_return(version)

@@ -6,29 +6,18 @@ import pytest
 
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.errors import InputError
-from fleetgrad.learning.corrective import shrink_difference, take_corrective_steps
+from fleetgrad.learning.defence.monitor import ROLLBACK_PAUSE_ROUNDS
 from fleetgrad.learning.factory import create_basis, create_learner
-from fleetgrad.learning.history import AgentHistory
 from fleetgrad.learning.interface import StepContext
-from fleetgrad.learning.metric import Metric
-from fleetgrad.learning.paired_rollouts import PairedRollouts
-from fleetgrad.learning.schedule import Schedule, decode_optimizer_state
-from fleetgrad.learning.staleness import compute_knot_weights, compute_relevance_weights
-from fleetgrad.learning.watchdog import ExclusionWatchdog
-from fleetgrad.policy.network import select_actions
+from fleetgrad.learning.optimizer.corrective import take_corrective_steps
+from fleetgrad.learning.optimizer.metric import Metric
+from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
 from fleetgrad.policy.quantizer import decode_gradients, encode_gradient
 from tests.learning.harness import Fleet, SparseTask, TrackingTask
 
 
 def reverse_mean(gradients):
     return -6 * gradients[8:].mean(axis=0)
-
-
-def spy_on_method(monkeypatch, owner, name):
-    """Return a list that receives the arguments of each call."""
-    calls, method = [], getattr(owner, name)
-    monkeypatch.setattr(owner, name, lambda *arguments: calls.append(arguments) or method(*arguments))
-    return calls
 
 
 def test_fleet_reaches_its_own_optimum_across_rotations_although_the_simulators_is_opposite():
@@ -50,139 +39,24 @@ def test_default_step_size_is_stable_at_a_long_lag_and_a_high_curvature():
     fleet = Fleet()
     gains = []
     for _ in range(6):
-        result = fleet.train_policy(10, lag=12)
+        fleet.train_policy(10, lag=12)
         gains.append(fleet.evaluate_gain())
     assert min(gains) > 0.7
     assert gains[-1] > 0.95
-    assert 0.4 < result.diagnostics["curvature"] < 1.4
-
-
-def test_control_variate_limits_the_overshoot_before_feedback_arrives():
-    errors = {}
-    for staleness in ("control_variate", "none"):
-        fleet = Fleet(staleness=staleness)
-        fleet.train_policy(12, lag=12)
-        errors[staleness] = 1 - fleet.evaluate_gain()
-    assert errors["control_variate"] < errors["none"] / 2
-
-
-def test_agreement_raises_the_step_size_and_reversal_lowers_it():
-    config, schedule = LearningConfig(), Schedule(step_index=10, multiplier=2)
-    neutral, agreeing, reversing = (
-        schedule.advance_step(config, cosine, 0).get_step_size(config, 0) for cosine in (None, 0.8, -0.8)
-    )
-    assert neutral == pytest.approx(12 / (1 + 1 / 35))
-    assert agreeing > 2 * neutral > 5 * reversing
-
-
-def test_optimizer_state_of_format_2_keeps_its_schedule():
-    state = struct.pack("<BIf8s", 2, 700, 14.0, b"12345678")
-    assert decode_optimizer_state(state) == (Schedule(700, 14.0, 1.0, 0.0), b"12345678")
-
-
-def test_step_past_the_optimum_is_shortened(monkeypatch):
-    limits = dict.fromkeys(("max_increment_divergence", "max_step_divergence", "max_drift_divergence"), 3)
-    checked, unchecked = (Fleet(corrective_steps=0, **limits) for _ in range(2))
-    checked.train_policy(1)
-    monkeypatch.setattr(PairedRollouts, "measure_concavity", lambda *_: 0.0)
-    unchecked.train_policy(1)
-    assert checked.evaluate_gain() > 0.6 > 0.5 > unchecked.evaluate_gain()
-
-
-def test_strong_signal_does_not_trigger_the_metric_repair():
-    fleet = Fleet()
-    batch = fleet.collect_batch()
-    batch.gradients[:] += 10 * batch.gradients.mean(axis=0)
-    batch.gradients[:8] *= -1
-    result = fleet.learner.compute_step(fleet.context, batch)
-    assert result.diagnostics["metric_repaired"] == 0
-    fleet.commit_step(result)
-    assert fleet.evaluate_gain() > 0.3
-
-
-@pytest.mark.parametrize(("sparse_reward", "is_moved"), [(1, True), (-1, False)])
-def test_zero_gradients_follow_only_the_simulators_rare_successes(sparse_reward, is_moved):
-    fleet = Fleet(SparseTask(sparse_reward))
-    batch = fleet.collect_batch()
-    fleet.commit_step(
-        fleet.learner.compute_step(fleet.context, replace(batch, gradients=0 * batch.gradients))
-    )
-    parameters = fleet.basis.reconstruct(fleet.versions[1])
-    action = select_actions(fleet.basis.spec, parameters, np.zeros((1, 3), np.float32)).item()
-    assert action > 0.05 if is_moved else abs(action) < 1e-6
-
-
-def test_encoded_zero_gradients_get_no_staleness_correction():
-    fleet, results = Fleet(), []
-    fleet.train_policy(4)
-    batch, spec = fleet.collect_batch(lag=3), fleet.basis.spec
-    encoded = encode_gradient(spec, np.zeros(spec.block_size), fleet.rng)
-    for zero_row in (0, decode_gradients(spec, [encoded])):
-        batch.gradients[:24] = zero_row
-        results.append(fleet.learner.compute_step(fleet.context, batch))
-    assert batch.gradients[:24].any()
-    assert results[1].diagnostics == pytest.approx(results[0].diagnostics, rel=1e-3)
-    np.testing.assert_array_equal(results[1].accepted, results[0].accepted)
-
-
-def test_mostly_zero_gradients_take_no_corrective_steps(monkeypatch):
-    fleet = Fleet()
-    batch = fleet.collect_batch()
-    batch.gradients[:] += 10 * batch.gradients.mean(axis=0)
-    batch.gradients[:21] = 0
-    calls = spy_on_method(monkeypatch, PairedRollouts, "compute_gradients")
-    assert fleet.learner.compute_step(fleet.context, batch).diagnostics["corrective_steps"] == 0
-    assert calls == []
 
 
 def test_corrective_steps_gain_in_the_first_round():
-    fleets = [Fleet(corrective_steps=count, max_increment_divergence=0.03) for count in (0, 2)]
+    fleets = [Fleet(corrective_steps=count, max_increment_divergence=0.02) for count in (0, 2)]
     for fleet in fleets:
         fleet.train_policy(1)
-    assert fleets[1].evaluate_gain() > fleets[0].evaluate_gain() + 0.2
-
-
-def test_narrow_simulator_is_detected_and_repaired():
-    fleet = Fleet(TrackingTask(simulator_spread=0.02))
-    assert fleet.train_policy(30).diagnostics["metric_repaired"] == 1
-    assert fleet.evaluate_gain() > 0.9
-    assert Fleet().train_policy(3).diagnostics["metric_repaired"] == 0
+    assert fleets[1].evaluate_gain() > 1.4 * fleets[0].evaluate_gain()
 
 
 def test_non_finite_simulator_pauses_with_a_reason():
     fleet = Fleet(TrackingTask(simulator_spread=np.nan))
     result = fleet.learner.compute_step(fleet.context, fleet.collect_batch())
-    assert "non-finite observation" in result.pause_reason
+    assert result.pause_reason.startswith("simulator fault")
     assert not result.delta.any()
-
-
-def test_history_follows_a_rotation_during_a_simulator_fault(monkeypatch):
-    fleet = Fleet()
-    fleet.train_policy(3, rotation_rounds=3)
-    calls = spy_on_method(monkeypatch, AgentHistory, "change_block")
-    for spread in (np.nan, 1):
-        fleet.task.simulator_spread = spread
-        fleet.learner.prepare_step(fleet.context)
-    assert len(calls) == 1
-
-
-def test_rotation_refits_the_history_once(monkeypatch):
-    fleet = Fleet()
-    fleet.train_policy(4, rotation_rounds=4)
-    calls = spy_on_method(monkeypatch, AgentHistory, "update_tests")
-    fleet.learner.prepare_step(fleet.context)
-    assert len(calls) == 1
-
-
-def test_only_a_version_from_another_source_resets_the_watchdog(monkeypatch):
-    fleet = Fleet()
-    fleet.train_policy(1)
-    calls = spy_on_method(monkeypatch, ExclusionWatchdog, "reset_baseline")
-    fleet.train_policy(3, rotation_rounds=2)
-    assert calls == []
-    fleet.versions[5] = fleet.versions[0]
-    fleet.learner.prepare_step(StepContext(5, 0, fleet, b""))
-    assert len(calls) == 1
 
 
 def test_measured_divergence_is_bounded():
@@ -239,46 +113,121 @@ def test_oversized_block_is_refused_with_its_size():
         create_learner(LearningConfig(), basis, TrackingTask(), 0)
 
 
-def test_interpolation_is_exact_for_linear_values_and_reads_few_lags():
-    knots, weights = compute_knot_weights(np.arange(22))
-    np.testing.assert_allclose(weights @ knots, np.arange(22), rtol=1e-6)
-    assert knots == [0, 1, 2, 4, 8, 16, 21]
+def test_failover_before_every_step_changes_no_version():
+    steady, restarted = Fleet(), Fleet()
+    for _ in range(20):
+        restarted.restart_learner()
+        for fleet in (steady, restarted):
+            fleet.train_policy(1, lag=2, attack=reverse_mean, rotation_rounds=6)
+    assert steady.evaluate_gain() > 0.8
+    assert restarted.versions == steady.versions
+    assert restarted.context.optimizer_state == steady.context.optimizer_state
 
 
-def test_freshness_earns_no_more_weight_than_the_median():
-    weights = compute_relevance_weights(np.array([0, 0.5, 0.5, 0.5, 5]))
-    assert weights[:4].tolist() == [1, 1, 1, 1]
-    assert weights[4] < 0.02
-
-
-def test_difference_keeps_the_opposing_slope_and_only_the_agreed_remainder():
-    shift = np.array([1.0, 0, 0])
-    np.testing.assert_allclose(shrink_difference(np.array([[-2, 1, 0], [-4, 0, 1.0]]), shift), [-3, 0, 0])
-    np.testing.assert_allclose(shrink_difference(np.array([[2, 1, 0], [4, 1, 0.0]]), shift), [0, 1, 0])
-
-
-@pytest.mark.parametrize("aggregate", [(0, 0), (1, 1)])
-def test_corrective_steps_converge_to_the_fleets_optimum_not_the_simulators(aggregate):
-    curvatures, noise = np.array([1, 4]), np.array([[0.1], [-0.1]])
-    values, _ = take_corrective_steps(
-        np.array(aggregate, np.float32),
-        Metric(np.eye(2, dtype=np.float32), 1e-6),
-        lambda values: 100 - curvatures * values + noise,
-        rate=0.2,
-        max_increment_divergence=1,
-        max_step_count=60,
+@pytest.mark.parametrize("noisy_count", [8, 30, 40])
+def test_huge_noise_is_refused_whatever_its_share(noisy_count):
+    fleet = Fleet()
+    batch = fleet.collect_batch()
+    batch.gradients[:noisy_count] = (
+        30 * batch.gradients.std() * fleet.rng.normal(size=(noisy_count, fleet.basis.spec.block_size))
     )
-    np.testing.assert_allclose(values, aggregate / curvatures, atol=1e-3)
+    result = fleet.learner.compute_step(fleet.context, batch)
+    np.testing.assert_array_equal(result.accepted, np.arange(40) >= noisy_count)
+    np.testing.assert_array_equal(result.accepted, result.scores <= 1)
 
 
-def test_corrective_steps_stop_when_the_difference_is_noise():
+@pytest.mark.parametrize("task", [TrackingTask(), TrackingTask(simulator_spread=0.02), SparseTask(1)])
+def test_honest_refusal_rate_is_below_the_stated_probability(task):
+    fleet = Fleet(task)
+    accepted = [fleet.train_policy(1).accepted for _ in range(15)]
+    assert 1 - np.mean(accepted) <= fleet.config.false_rejection_probability
+
+
+def test_takeover_is_rolled_back_and_pauses_until_the_resume_round():
+    fleet = Fleet()
+    fleet.train_policy(20)
+    for _ in range(100):
+        result = fleet.train_policy(1, attack=lambda gradients: -gradients[:28], adversary_count=28)
+        if result.pause_reason:
+            break
+    assert result.pause_reason.startswith("simulator_fall")
+    assert result.rollback_version >= 20
+    assert fleet.evaluate_gain() > 0.75
+    version = fleet.context.parent_version
+    fleet.train_policy(ROLLBACK_PAUSE_ROUNDS - 1)
+    assert fleet.context.parent_version == version
+    fleet.train_policy(1)
+    assert fleet.context.parent_version == version + 1
+
+
+def test_corrective_steps_limit_the_overshoot_before_feedback_arrives():
+    errors = {}
+    for step_count in (2, 0):
+        fleet = Fleet(corrective_steps=step_count, max_drift_divergence=10)
+        fleet.train_policy(6, lag=12)
+        errors[step_count] = 1 - min(fleet.evaluate_gain(version) for version in list(fleet.versions)[3:])
+    assert errors[2] < errors[0] / 2
+
+
+@pytest.mark.parametrize(("slope", "expected"), [(0, 0), (1, 0.125)])
+def test_corrective_steps_stop_halfway_to_the_predicted_optimum(slope, expected):
+    assert take_corrective_steps(slope, lambda distance: -4 * distance, 0.05, 60) == pytest.approx(expected)
+
+
+def test_simulator_cannot_lengthen_a_step():
+    assert take_corrective_steps(1, lambda distance: 100.0, 0.5, 3) == 1.5
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        struct.pack("<BIf8s", 2, 700, 14, b"12345678"),
+        struct.pack("<BIffff8s", 3, 700, 14, 1, 0, 0, b"12345678"),
+    ],
+)
+def test_optimizer_state_of_an_earlier_release_keeps_its_step_index(data):
+    assert decode_optimizer_state(data, 900) == OptimizerState(700, 900, 900, 900)
+
+
+def test_fleet_learns_although_the_simulator_visits_few_states():
+    fleet = Fleet(TrackingTask(simulator_spread=0.02))
+    fleet.train_policy(30)
+    assert fleet.evaluate_gain() > 0.9
+
+
+def test_rare_non_finite_simulator_member_pauses_no_round():
+    class RarelyFaultyTask(TrackingTask):
+        def start_episodes(self, population, member_indexes, episode_seeds):
+            self.simulator_spread = np.where(member_indexes % 50 == 0, np.nan, 1).astype(np.float32)[:, None]
+            return super().start_episodes(population, member_indexes, episode_seeds)
+
+    fleet = Fleet(RarelyFaultyTask())
+    fleet.train_policy(12)
+    assert fleet.context.parent_version == 12
+    assert fleet.evaluate_gain() > 0.9
+
+
+def test_encoded_zero_gradients_leave_the_policy_unchanged():
+    fleet = Fleet()
+    fleet.train_policy(4)
+    batch, spec = fleet.collect_batch(lag=3), fleet.basis.spec
+    batch.gradients[:] = decode_gradients(spec, [encode_gradient(spec, np.zeros(spec.block_size), fleet.rng)])
+    result = fleet.learner.compute_step(fleet.context, batch)
+    assert batch.gradients.any() and result.accepted.all()
+    assert not result.delta.any()
+
+
+def test_rare_reward_is_learned():
+    fleet = Fleet(SparseTask(1))
+    fleet.train_policy(15)
+    assert fleet.evaluate_return() > 3.9
+
+
+def test_rounding_is_unbiased_and_shorter_in_the_metric_than_independent_rounding():
     rng = np.random.default_rng(0)
-    _, step_count = take_corrective_steps(
-        np.ones(50, np.float32),
-        Metric(np.eye(50, dtype=np.float32), 0.1),
-        lambda values: (3 if values.any() else 1) * rng.standard_normal((2, 50)),
-        rate=0.1,
-        max_increment_divergence=1,
-        max_step_count=5,
-    )
-    assert step_count == 0
+    factors, values = rng.standard_normal((3, 40), np.float32), rng.normal(size=40)
+    metric = Metric(factors.T @ factors, 0.01)
+    errors = np.array([metric.round_step(values, rng) for _ in range(400)]) - values
+    independent_errors = np.floor(values + rng.random(errors.shape)) - values
+    assert (np.abs(errors.mean(axis=0)) < 4 * errors.std(axis=0) / 20 + 0.01).all()
+    assert np.linalg.norm(errors @ factors.T) < np.linalg.norm(independent_errors @ factors.T) / 2

@@ -3,9 +3,7 @@
 import numpy as np
 
 from fleetgrad import arrays
-from fleetgrad.learning import history
-from fleetgrad.learning.metric import Metric
-from fleetgrad.learning.residuals import Residuals
+from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.policy.quantizer import decode_gradients, encode_gradient
 from tests.learning.harness import Fleet
 
@@ -42,15 +40,3 @@ def test_chunks_do_not_change_a_training_run(monkeypatch):
     accepted, gain = train_policy()
     np.testing.assert_array_equal(accepted, expected_accepted)
     np.testing.assert_allclose(gain, expected_gain, atol=1e-3)
-
-
-def test_last_agent_of_a_shared_slot_keeps_its_history(monkeypatch):
-    use_small_chunks(monkeypatch)
-    monkeypatch.setattr(history, "_MAX_TABLE_VALUES", 20 * 64)
-    agents = history.AgentHistory(64)
-    rows = np.random.default_rng(0).standard_normal((40, 64), np.float32)
-    residuals = Residuals(np.arange(40), rows, np.ones(40, np.float32), 0.0)
-    for _ in range(5):
-        agents.record_round(residuals)
-    # Only an agent with a history is seen to repeat its gradient.
-    np.testing.assert_array_equal(agents.compute_weights(residuals) < 0.5, np.arange(40) >= 20)

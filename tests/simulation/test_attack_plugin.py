@@ -9,7 +9,7 @@ EXAMPLE_DIRECTORY = Path("examples/own_attack").resolve()
 
 def test_example_attack_is_loaded_by_import_path_and_filtered(monkeypatch):
     monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
-    overrides = ["hours=0.1", "policy.initial_schedule=none"]
+    overrides = ["hours=0.1"]
     report = simulate_scenario(load_scenario(EXAMPLE_DIRECTORY / "scenario.toml", overrides), 1).report
     filtered_ratios = {
         group.group: group.refusal_counts.get("filtered", 0) / group.applied_count

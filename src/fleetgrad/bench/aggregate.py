@@ -7,14 +7,11 @@ from typing import Any
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.bench.aggregate_study.caf import compute_caf_mean
 from fleetgrad.bench.aggregate_study.synthetic import SyntheticRound
-from fleetgrad.config.learning import LearningConfig
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.learning.aggregate import compute_pessimistic_mean
-from fleetgrad.learning.defence import filter_gradients
-from fleetgrad.learning.rows import ScaledRows
+from fleetgrad.learning.defence.aggregate import Evidence, aggregate_rows
 
 
 def run_aggregate_benchmark(
@@ -61,5 +58,6 @@ def run_aggregate_benchmark(
 
 
 def _aggregate_round(fleet: SyntheticRound, rng: np.random.Generator) -> FloatArray:
-    scales = filter_gradients(fleet.rows, fleet.colluder_count, LearningConfig(), rng).scales
-    return compute_pessimistic_mean(ScaledRows.from_scales(fleet.rows, scales), fleet.colluder_count)
+    """A synthetic round has no earlier versions and no simulator, and its rows have norms near one."""
+    scales = 1 / np.maximum(compute_row_norms(fleet.rows), 1)
+    return aggregate_rows(fleet.rows, scales, Evidence(fleet.rows[:0], fleet.rows[:0]), rng).direction

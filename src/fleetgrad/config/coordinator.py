@@ -19,7 +19,7 @@ class CoordinatorConfig(Section, frozen=True):
     max_version_lag: Annotated[int, Meta(ge=0, le=10_000)] = 60
     rotation_versions: Annotated[int, Meta(ge=1, le=65_535)] = 120
     """Versions for which one block stays active."""
-    target_round_size: AgentCount = 125
+    target_round_size: AgentCount = 250
     min_window_rounds: WindowRounds = 8
     max_window_rounds: WindowRounds = 48
     max_adversary_fraction: Annotated[float, Meta(ge=0, lt=0.5)] = 0.2

@@ -54,7 +54,7 @@ class LearningConfig(Section, frozen=True):
     discount: Annotated[float, Meta(ge=0, le=1)] | None = None
     """If None, 1 for episodes of up to 100 steps, and otherwise a lookahead of a quarter of an episode."""
     step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0
-    """In the Fisher metric, per unit of mean normalized advantage. `learning.schedule` adapts it."""
+    """The length of the first steps in the Fisher metric, per unit of the aggregate."""
     step_decay_versions: Annotated[float, Meta(gt=0)] = 35.0
     """Step n is divided by 1 + n / step_decay_versions."""
     min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.07
@@ -62,20 +62,12 @@ class LearningConfig(Section, frozen=True):
     damping: Annotated[float, Meta(ge=1e-3, le=100)] = 0.03
     """Added to the Fisher matrix, as a fraction of its mean eigenvalue."""
     max_increment_divergence: Divergence = 0.15
-    """Bounds the plain step, and each corrective step, in the Fisher metric."""
+    """Bounds each corrective step in the Fisher metric."""
     max_step_divergence: Divergence = 1.0
     """Bounds a version's measured divergence from its parent."""
     max_drift_divergence: Divergence = 1.0
     """Bounds a version's measured divergence from the round's median base version."""
     false_rejection_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.02
     """Bounds the chance that the concentration filter refuses an honest gradient."""
-
-    # These exist for ablations. journal/defence.md and journal/step-size.md give their gains.
     corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
-    staleness: Literal["control_variate", "discard", "none"] = "control_variate"
-    collusion_filter: bool = True
-    history_filter: bool = True
-    reputation_filter: bool = True
-    correlation_filter: bool = True
-    pessimistic_aggregate: bool = True
-    metric_repair: bool = True
+    """With 0, the step is not corrected on the simulator. journal/corrective-steps.md gives the gain."""

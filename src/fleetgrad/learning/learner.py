@@ -1,51 +1,44 @@
 """The default learning step. docs/algorithm.md derives each stage."""
 
-import hashlib
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+import zlib
+from dataclasses import replace
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import FloatArray, IntArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.corrective import has_correctable_signal, take_corrective_steps
-from fleetgrad.learning.curvature import shorten_overshooting_step
-from fleetgrad.learning.defence import Defence, FilterDefence, NoDefence, RoundRecord
-from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
-from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.repair import aggregate_with_repair
-from fleetgrad.learning.schedule import (
-    SHORT_LAG,
-    Schedule,
-    decode_optimizer_state,
-    encode_optimizer_state,
+from fleetgrad.learning.defence.aggregate import Aggregate, Evidence, aggregate_rows
+from fleetgrad.learning.defence.concentration import RULE_NAME, compute_norm_scores
+from fleetgrad.learning.defence.monitor import (
+    RECOVERY_VERSIONS,
+    ROLLBACK_PAUSE_ROUNDS,
+    is_simulator_contradicted,
 )
-from fleetgrad.learning.sparse_rewards import compute_exploration_step, find_zero_gradients
-from fleetgrad.learning.staleness import choose_knots, compute_step_cosine, correct_staleness
-from fleetgrad.learning.trust_region import TrustRegion
+from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
+from fleetgrad.learning.optimizer.corrective import take_corrective_steps
+from fleetgrad.learning.optimizer.state import encode_optimizer_state
+from fleetgrad.learning.optimizer.trust_region import limit_step
+from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.basis import BlockBasis
 
 MAX_BLOCK_SIZE = 8192
 """The metric is a dense matrix over the active block."""
-_PREPARED_LAG = 32
-_MAX_UNCOMMITTED_STEPS = 2
-_NON_FINITE_REASON = "simulator fault: the learner's own simulator returned a non-finite observation"
-
-
-@dataclass(frozen=True)
-class _Memory:
-    """What a step passes to the next one in the same process, if the step is committed."""
-
-    rounding_error: FloatArray | float = 0.0
-    """In lattice units."""
-    fleet_covariance: FloatArray | None = None
-    record: RoundRecord | None = None
+_MAX_ZERO_SCORE = 1e-6
+"""An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
+_MIN_CURVATURE = 0.01
+"""The steps that precede any feedback add up to at most a Newton step at this curvature."""
+_BASE_QUANTILES = (0.3, 0.45, 0.55, 0.7)
+"""Adversaries cannot move these quantiles of the declared base versions out of the honest range."""
 
 
 class NaturalGradientLearner:
-    """Takes a trust-region natural-gradient step in the active block, along the filtered fleet gradient."""
+    """Takes a trust-region natural-gradient step in the active block, along the fleet's robust gradient.
+
+    A step is a function of `seed`, the committed state and the batch.
+    """
 
     def __init__(
         self, config: LearningConfig, basis: BlockBasis, task: Task, seed: int, *, is_defended: bool
@@ -55,138 +48,119 @@ class NaturalGradientLearner:
                 f"policy.block_count={basis.spec.block_count} gives blocks of {basis.spec.block_size} "
                 f"coefficients; algorithm={config.algorithm!r} supports at most {MAX_BLOCK_SIZE}"
             )
-        self._config, self._basis, self._task, self._seed = config, basis, task, seed
-        self._defence: Defence = FilterDefence(config, basis.spec.block_size) if is_defended else NoDefence()
-        self._context_key: tuple[int, int, bytes, bytes] | None = None
-        self._reference: Reference | None = None
-        self._schedule = Schedule()
-        self._memory = _Memory()
-        self._uncommitted: dict[bytes, _Memory] = {}
+        self._config, self._seed, self._is_defended = config, seed, is_defended
+        self._simulator = Simulator(config, basis, task)
+        self._references: dict[tuple[object, ...], Reference] = {}
 
     def prepare_step(self, context: StepContext) -> None:
-        reference = self._get_reference(context)
-        if reference is not None and self._config.staleness == "control_variate":
-            for lag in choose_knots(min(_PREPARED_LAG, self._schedule.step_index)):
-                reference.get_base_divergence(lag)
+        self._get_reference(context)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         config, reference = self._config, self._get_reference(context)
-        if reference is None:
-            no_change = np.zeros(self._basis.spec.block_size, np.int32)
-            return StepResult(np.ones(len(batch.gradients), bool), no_change, pause_reason=_NON_FINITE_REASON)
-        lags = context.parent_version - batch.base_versions
-        median_lag = int(np.median(lags))
-        is_zero = find_zero_gradients(batch.gradients, reference.metric)
-        gradients, weights = self._treat_staleness(reference, batch.gradients, is_zero, lags)
-
-        rng = np.random.default_rng([self._seed, context.parent_version, 1])
-        filtered = aggregate_with_repair(
-            reference,
-            batch.gradients,
-            gradients,
-            self._memory.fleet_covariance,
-            lambda rows, expected_norm: self._defence.aggregate_rows(
-                batch, rows, weights, expected_norm, rng, self._schedule.step_index / max(median_lag, 1)
-            ),
-            may_repair=config.metric_repair,
+        result = StepResult(np.ones(len(batch.gradients), bool), np.zeros(batch.gradients.shape[1], np.int32))
+        if isinstance(reference, str):
+            return replace(result, pause_reason=f"simulator fault: {reference}")
+        metric, state = reference.metric, reference.state
+        rows = metric.whiten_gradients(batch.gradients)
+        scores = compute_norm_scores(
+            batch.gradients, reference.second_moment, config.false_rejection_probability
         )
-        metric, aggregate = filtered.metric, filtered.aggregate
+        if self._is_defended:
+            result = replace(result, accepted=scores <= 1, rule=RULE_NAME, scores=scores, rows=rows)
+            scales = metric.compute_clipping_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
+            if context.round_index < state.resume_round:
+                reason = f"simulator_fall: after the automatic rollback, round {state.resume_round} resumes"
+                return replace(result, pause_reason=reason)
+            if (
+                reference.simulator_fall > 1
+                and context.parent_version >= state.safe_version + RECOVERY_VERSIONS
+            ):
+                return _create_rollback(reference, context, result)
+            if is_simulator_contradicted(rows, scales, reference.simulator_rows):
+                version = context.parent_version + 1
+                state = state._replace(best_version=version, safe_version=version)
+            evidence = Evidence(reference.displacements, reference.simulator_rows)
+        else:  # one scale for all rows, so that their mean is the plain one
+            scale = 1 / np.mean(1 / metric.compute_clipping_scales(rows))
+            scales, evidence = scale * (scores > _MAX_ZERO_SCORE), None
 
-        sampling_error = filtered.row_norm * float(np.linalg.norm(weights) / weights.sum())
-        mean_norm = float(np.linalg.norm(aggregate.plain_mean))
-        is_correctable = (
-            has_correctable_signal(mean_norm, sampling_error, filtered.row_norm)
-            and metric is reference.metric
-            and median_lag <= SHORT_LAG
+        # The draws depend on every row, so adversaries do not know which rows a large round samples.
+        rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
+        aggregate = aggregate_rows(rows, scales, evidence, rng)
+        decay = 1 / (1 + state.step_index / config.step_decay_versions)
+        step_size = config.step_size * max(decay, config.min_step_fraction)
+        step_size /= 1 + _MIN_CURVATURE * step_size * float(
+            context.parent_version - np.median(batch.base_versions)
         )
-        step_size = self._schedule.get_step_size(config, median_lag)
-        region = TrustRegion(config, self._basis, reference, median_lag, self._memory.rounding_error)
-        cosine, curvature, step_count = None, 0.0, 0
-        if is_zero.mean() > 0.5:  # a minority cannot cause this, but could have sent all of the other rows
-            step = region.limit_step(compute_exploration_step(reference))
-        else:
-            values, step_count = take_corrective_steps(
-                aggregate.mean,
-                metric,
-                reference.rollouts.compute_gradients,
-                rate=step_size / reference.gradient_scale,
-                max_increment_divergence=config.max_increment_divergence,
-                max_step_count=config.corrective_steps if is_correctable else 0,
-            )
-            step = region.limit_step(values)
-            step, curvature = shorten_overshooting_step(reference, region, metric, aggregate.mean, step)
-            if 2 * median_lag < self._schedule.step_index:
-                cosine = compute_step_cosine(reference, metric, aggregate.mean, median_lag)
-
-        schedule = self._schedule.advance_step(config, cosine, median_lag)
-        schedule = schedule.record_curvature(curvature, median_lag)
-        memory = _Memory(step.rounding_error, filtered.covariance, aggregate.record)
-        state = self._store_memory(schedule, memory, step.delta.tobytes() + aggregate.norms.tobytes())
+        base_parameters = _average_base_parameters(reference, batch.base_versions)
+        distance = self._choose_distance(reference, aggregate, base_parameters, step_size)
+        values = metric.unwhiten_step(distance * aggregate.direction)
+        delta, divergence = limit_step(config, reference, base_parameters, values, rng)
         diagnostics = {
-            "norm_ratio": filtered.norm_ratio,
-            "metric_repaired": float(metric is not reference.metric),
-            **aggregate.diagnostics,
-            "signal_ratio": mean_norm / sampling_error,
-            "corrective_steps": float(step_count),
-            "step_size": step_size,
-            "curvature": schedule.curvature,
-            "divergence": step.divergence,
+            "mean_weight": float(aggregate.weights.mean()),
+            "coalition_fraction": aggregate.coalition_fraction,
+            "simulator_fall": reference.simulator_fall,
+            "step_size": distance,
+            "divergence": divergence,
         }
-        return StepResult(aggregate.accepted, step.delta, state, diagnostics=diagnostics)
+        optimizer_state = encode_optimizer_state(state._replace(step_index=state.step_index + 1))
+        return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
 
-    def _treat_staleness(
-        self, reference: Reference, gradients: FloatArray, is_zero: BoolArray, lags: IntArray
-    ) -> tuple[FloatArray, FloatArray]:
-        """Return the gradients at the reference policy, and a weight in [0, 1] for each."""
-        if self._config.staleness == "control_variate":
-            return correct_staleness(reference, gradients, is_zero, lags, self._schedule.curvature)
-        max_lag = np.median(lags) if self._config.staleness == "discard" else np.inf
-        return gradients, (lags <= max_lag).astype(np.float32)
+    def _choose_distance(
+        self, reference: Reference, aggregate: Aggregate, base_parameters: FloatArray, step_size: float
+    ) -> float:
+        """Return the multiple of the aggregate's direction to move by: at most `step_size`."""
+        config, direction = self._config, aggregate.direction
+        max_increment = (2 * config.max_increment_divergence) ** 0.5 / max(
+            compute_row_norms(direction).item(), 1e-30
+        )
+        increment = min(step_size / max(config.corrective_steps, 1), float(max_increment))
+        if config.corrective_steps == 0:
+            return increment
 
-    def _get_reference(self, context: StepContext) -> Reference | None:
-        """Return the parent's reference, or None if the simulator is not finite there."""
-        digest = context.history.get_coefficients(context.parent_version).digest
-        key = (context.parent_version, context.block_index, digest, context.optimizer_state)
-        if key == self._context_key:
-            return self._reference
-        self._schedule, memory = self._load_memory(context.optimizer_state)
-        rng = np.random.default_rng([self._seed, context.parent_version, 0])
-        # If this call fails, `_reference` stays: the defence's state is still in that reference's block.
-        previous, self._context_key = self._reference, None
-        is_rotation = previous is not None and previous.context.block_index != context.block_index
-        with ThreadPoolExecutor(1) as executor:  # the defence needs the reference only after a rotation
-            preparation = executor.submit(self._prepare_defence, memory, is_rotation, rng.spawn(1)[0])
+        def compute_slope(parameters: FloatArray) -> float:
+            rows = reference.estimate_simulator_rows(parameters)
+            return self._simulator.signal_ratio * float(np.mean(rows @ direction))
+
+        values, base_slope = reference.metric.unwhiten_step(direction), compute_slope(base_parameters)
+        return take_corrective_steps(
+            float(aggregate.mean @ direction),
+            lambda distance: compute_slope(reference.add_step(distance * values)) - base_slope,
+            increment,
+            config.corrective_steps,
+        )
+
+    def _get_reference(self, context: StepContext) -> Reference | str:
+        """Return the parent's reference, or the simulator's fault."""
+        parent = context.history.get_coefficients(context.parent_version)
+        key = (context.parent_version, context.block_index, parent, context.optimizer_state)
+        if key not in self._references:
             try:
-                reference = Reference(
-                    self._config, self._basis, self._task, context, self._schedule, previous, rng
-                )
-            except FloatingPointError:
-                return None
-            finally:
-                preparation.result()
-        self._reference, self._memory = reference, _Memory() if is_rotation else memory
-        if is_rotation:
-            self._defence.prepare_round(reference.transition, rng)
-        self._defence.check_exclusions(reference.measure_fixed_returns)
-        self._context_key = key
-        return reference
+                self._references = {key: Reference(self._config, self._simulator, context, self._seed)}
+            except FloatingPointError as error:
+                self._simulator.get_returns.cache_clear()
+                return str(error)
+        return self._references[key]
 
-    def _prepare_defence(self, memory: _Memory, is_rotation: bool, rng: np.random.Generator) -> None:
-        self._defence.record_round(memory.record)
-        if not is_rotation:
-            self._defence.prepare_round(None, rng)
 
-    def _store_memory(self, schedule: Schedule, memory: _Memory, step_data: bytes) -> bytes:
-        """Return the optimizer state that selects `memory`."""
-        key = hashlib.blake2b(step_data, digest_size=8).digest()
-        self._uncommitted = {
-            **dict(list(self._uncommitted.items())[1 - _MAX_UNCOMMITTED_STEPS :]),
-            key: memory,
-        }
-        return encode_optimizer_state(schedule, key)
+def _create_rollback(reference: Reference, context: StepContext, result: StepResult) -> StepResult:
+    state = reference.state
+    return replace(
+        result,
+        pause_reason=(
+            f"simulator_fall: on the learner's simulator, version {context.parent_version} is "
+            f"{reference.simulator_fall:.1f} times the tolerance below version {state.best_version}"
+        ),
+        rollback_version=state.safe_version,
+        optimizer_state=encode_optimizer_state(
+            state._replace(resume_round=context.round_index + ROLLBACK_PAUSE_ROUNDS)
+        ),
+    )
 
-    def _load_memory(self, state: bytes) -> tuple[Schedule, _Memory]:
-        """Return the schedule and the parent's memory."""
-        uncommitted, self._uncommitted = self._uncommitted, {}
-        schedule, key = decode_optimizer_state(state)
-        return schedule, uncommitted.get(key, _Memory())
+
+def _average_base_parameters(reference: Reference, base_versions: IntArray) -> FloatArray:
+    """Return the policy at which, to first order, the round's mean gradient was taken."""
+    versions = np.quantile(base_versions, _BASE_QUANTILES, method="nearest").tolist()
+    changes = [reference.get_parameters(version) - reference.parameters for version in versions]
+    parameters: FloatArray = reference.parameters + np.mean(changes, axis=0)
+    return parameters

@@ -4,132 +4,100 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.envs.task import Task
-from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.learning.defence.monitor import check_version
 from fleetgrad.learning.interface import StepContext
-from fleetgrad.learning.metric import Metric
-from fleetgrad.learning.paired_rollouts import PairedRollouts
-from fleetgrad.learning.schedule import Schedule
-from fleetgrad.learning.states import ReferenceStates
-from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.learning.optimizer.metric import create_metric
+from fleetgrad.learning.optimizer.state import decode_optimizer_state
+from fleetgrad.learning.simulator import Simulator
+from fleetgrad.policy.heads import create_head
+from fleetgrad.policy.network import backpropagate, compute_outputs, split_layers
 from fleetgrad.policy.quantizer import get_relative_noise
 
-_MIN_TRACE = 3.0
-"""A Fisher matrix with a smaller trace gets the ridge of one with this trace."""
-_MAX_NOISE_RATIO = 2.0
-"""Bounds the whitened variance of the encoding noise, relative to that of the gradient."""
-_STATE_COUNT = 1024
-_FIXED_STEP_COUNT = 6144
-_MIN_FIXED_EPISODE_COUNT = 16
-_MAX_STATE_BATCHES = 4
-_MIN_FISHER_WEIGHT = 0.15
-_OBSOLETE_DIVERGENCE = 0.02
-"""A step of this size replaces the running mean of the Fisher matrix entirely."""
+_COMPARED_STATE_COUNT = 512
+"""Policies are compared on this many of the states."""
+_MAX_ANCHOR_PERIOD = 2**12
+
+
+def choose_anchor_versions(first_version: int, version: int) -> list[int]:
+    """Return one earlier version for each period 2, 4, 8, ...: between one and two periods old."""
+    age = version - first_version
+    periods = [2**exponent for exponent in range(1, _MAX_ANCHOR_PERIOD.bit_length())]
+    return sorted({first_version + max(age // period - 1, 0) * period for period in periods} - {version})
 
 
 class Reference:
-    """`previous` is the last reference that this process built, usually that of the version before.
+    """A function of the committed state and `seed`. Raises `FloatingPointError` if the simulator fails."""
 
-    Raises `FloatingPointError` if the simulator's observations are not finite.
-    """
-
-    def __init__(
-        self,
-        config: LearningConfig,
-        basis: BlockBasis,
-        task: Task,
-        context: StepContext,
-        schedule: Schedule,
-        previous: "Reference | None",
-        rng: np.random.Generator,
-    ) -> None:
-        self._basis, self._task = basis, task
-        self.context: StepContext = context
-        self.parameters: FloatArray = self._reconstruct_version(context.parent_version)
-        self._damping = schedule.get_damping(config)
-        self.episode_length: float = previous.episode_length if previous else float(task.horizon)
-        fisher_weight = 1.0
-        if previous and previous.context.block_index == context.block_index:
-            divergence = previous.states.estimate_divergence(self.parameters)
-            fisher_weight = min(max(divergence / _OBSOLETE_DIVERGENCE, _MIN_FISHER_WEIGHT), 1)
-        batches = []
-        for _ in range(round(_MAX_STATE_BATCHES * fisher_weight)):
-            batches.append(
-                ReferenceStates(basis, task, self.parameters, _STATE_COUNT, self.episode_length, rng)
-            )
-            self.episode_length = batches[-1].mean_episode_length
-        self.states: ReferenceStates = batches[-1]
-        fisher = np.zeros((basis.spec.block_size,) * 2, np.float32)
-        for states in batches:
-            fisher += states.compute_fisher(context.block_index, context.block_index)
-        fisher *= fisher_weight / len(batches)
-        if previous and fisher_weight < 1:
-            fisher += (1 - fisher_weight) * previous.metric.fisher
-        if not np.isfinite(fisher.trace()):
-            raise FloatingPointError("the Fisher matrix is not finite")
-        self.metric: Metric = self.create_metric(fisher)
-
-        self.transition: FloatArray | None = None
-        """After a rotation, predicts a whitened gradient in the active block from one in the block before."""
-        if previous and previous.context.block_index != context.block_index:
-            cross = np.mean(
-                [s.compute_fisher(previous.context.block_index, context.block_index) for s in batches], axis=0
-            )
-            self.transition = previous.metric.whiten_gradients(self.metric.whiten_gradients(cross).T).T
-
-        self.rollouts = PairedRollouts(
-            basis, task, config, self.parameters, context.block_index, self.episode_length, rng
+    def __init__(self, config: LearningConfig, simulator: Simulator, context: StepContext, seed: int) -> None:
+        self.context, self.basis, self._simulator = context, simulator.basis, simulator
+        spec, version = self.basis.spec, context.parent_version
+        rng = np.random.default_rng([seed, version])
+        self.state, self.simulator_fall = check_version(
+            decode_optimizer_state(context.optimizer_state, version),
+            version,
+            lambda other: simulator.get_returns(context.history.get_coefficients(other)),
         )
-        self.gradient_scale: float = (self.episode_length * config.episodes_per_gradient) ** 0.5
-        """A whitened gradient over its mean normalized advantage: the square root of its step count."""
-        self._base_outputs: dict[int, FloatArray] = {0: self.states.outputs}
-        self._base_divergences: dict[int, float] = {0: 0.0}
+        self.parameters = self.get_parameters(version)
 
-    def measure_fixed_returns(self) -> FloatArray:
-        """Return the deployed policy's returns on simulator episodes that are the same for every version."""
-        indexes = np.arange(max(_FIXED_STEP_COUNT // self._task.horizon, _MIN_FIXED_EPISODE_COUNT))
-        return evaluate_returns(self._basis.spec, self.parameters, self._task, indexes, indexes, "simulator")
+        self._head = create_head(spec)
+        activations = simulator.sample_activations(self.parameters, rng)
+        compared = [values[:_COMPARED_STATE_COUNT] for values in activations]
+        self._observations, self.outputs = compared[0], compared[-1]
+        output_factors = self._head.draw_fisher_factors(activations[-1], rng)
+        factors = self._project_output_gradients(activations, output_factors)
+        self.metric = create_metric(
+            factors.T @ factors / len(factors), config.damping, get_relative_noise(spec)
+        )
 
-    def create_metric(self, fisher: FloatArray) -> Metric:
-        """Raise the damping if `fisher` is small or has a low rank.
+        anchors = choose_anchor_versions(self.state.first_version, version)
+        changes = np.zeros((len(anchors), *self.outputs.shape), np.float32)
+        for change, anchor in zip(changes, anchors, strict=True):
+            change[:] = self.outputs - self.compute_outputs(self.get_parameters(anchor))
+        shifts = np.vecdot(changes, output_factors[:_COMPARED_STATE_COUNT])
+        self.displacements = self.metric.whiten_gradients(shifts @ factors[:_COMPARED_STATE_COUNT])
+        """For each anchor version, the whitened direction that best continues the change since then."""
 
-        A small one, as of discrete actions, asks for changes of the coefficients that are far from linear. In
-        the null space of one of low rank, a step is only encoding noise.
+        self._gradient_seed = int(rng.integers(2**63))
+        gradients = simulator.estimate_gradients(self.parameters, context.block_index, self._gradient_seed)
+        self.simulator_rows = self._clip_gradients(gradients)
+        neutral_factors = self._head.draw_fisher_factors(np.zeros_like(self.outputs), rng)
+        self.second_moment = max(
+            float(np.vecdot(rows, rows).mean())
+            for rows in (gradients, self._project_output_gradients(compared, neutral_factors))
+        )
+        """Bounds the mean squared norm of an honest gradient.
+
+        The second term takes the outputs to be zero, where a score is largest. It covers agents in whose
+        states the policy is less certain than in the simulator's.
         """
-        noise = get_relative_noise(self._basis.spec)
-        damping = self._damping * _MIN_TRACE / float(np.clip(fisher.trace(), 1e-6, _MIN_TRACE))
-        metric = Metric(fisher, damping, noise)
-        min_damping = noise * len(fisher) / (_MAX_NOISE_RATIO * metric.effective_rank)
-        return metric if min_damping <= damping else Metric(fisher, min_damping, noise)
 
-    def get_base_outputs(self, lag: int) -> FloatArray:
-        """Return the outputs on `states` of the version `lag` before the parent."""
-        if lag not in self._base_outputs:
-            parameters = self._reconstruct_version(self.context.parent_version - lag)
-            self._base_outputs[lag] = self.states.compute_outputs(parameters)
-        return self._base_outputs[lag]
+    def get_parameters(self, version: int) -> FloatArray:
+        return self._simulator.get_parameters(self.context.history.get_coefficients(version))
 
-    def get_base_divergence(self, lag: int) -> float:
-        """Return an estimate of the divergence between the parent and the version `lag` before it."""
-        if lag not in self._base_divergences:
-            parameters = self._reconstruct_version(self.context.parent_version - lag)
-            self._base_divergences[lag] = self.states.estimate_divergence(parameters)
-        return self._base_divergences[lag]
+    def compute_outputs(self, parameters: FloatArray) -> FloatArray:
+        """Return another policy's outputs on the states of `outputs`."""
+        return compute_outputs(self.basis.spec, parameters, self._observations)
 
-    def compute_displacement(self, lag: int) -> FloatArray:
-        """Return the metric times the change of the coefficients over the last `lag` versions."""
-        context, states = self.context, self.states
-        parent = context.history.get_coefficients(context.parent_version)
-        deltas = parent.compute_deltas_from(context.history.get_coefficients(context.parent_version - lag))
-        displacement = np.zeros(parent.block_size, np.float32)
-        for block_index, delta in deltas.items():
-            values = delta.astype(np.float32) * self._basis.spec.lattice_step
-            if block_index == context.block_index:
-                displacement += self.metric.fisher @ values + self.metric.ridge * values
-            else:
-                shifts = states.get_fisher_factors(block_index) @ values
-                displacement += shifts @ states.get_fisher_factors(context.block_index)
-        return displacement
+    def compute_divergence(self, base_outputs: FloatArray, outputs: FloatArray) -> float:
+        return abs(float(self._head.compute_divergences(base_outputs, outputs).mean()))  # may round below 0
 
-    def _reconstruct_version(self, version: int) -> FloatArray:
-        return self._basis.reconstruct(self.context.history.get_coefficients(version))
+    def add_step(self, values: FloatArray) -> FloatArray:
+        """Return the parameters after a change of the active block's real coefficients by `values`."""
+        return self.parameters + self.basis.expand(values, self.context.block_index)
+
+    def estimate_simulator_rows(self, parameters: FloatArray) -> FloatArray:
+        """Return what `simulator_rows` would be at `parameters`, on the same episodes and noise."""
+        if np.array_equal(parameters, self.parameters):
+            return self.simulator_rows
+        block_index = self.context.block_index
+        return self._clip_gradients(
+            self._simulator.estimate_gradients(parameters, block_index, self._gradient_seed)
+        )
+
+    def _clip_gradients(self, gradients: FloatArray) -> FloatArray:
+        rows = self.metric.whiten_gradients(gradients)
+        return rows * self.metric.compute_clipping_scales(rows)[:, None]
+
+    def _project_output_gradients(self, activations: list[FloatArray], gradients: FloatArray) -> FloatArray:
+        deltas = backpropagate(split_layers(self.basis.spec, self.parameters), activations, gradients)
+        return self.basis.project_samples(activations, deltas, self.context.block_index)

@@ -80,3 +80,9 @@ class Coefficients:
         """BLAKE2b-128 over the digest of each nonzero block, in order."""
         parts = [block.digest for block in self._blocks if block]
         return hashlib.blake2b(b"".join(parts), digest_size=DIGEST_SIZE).digest()
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Coefficients) and self.digest == other.digest
+
+    def __hash__(self) -> int:
+        return hash(self.digest)

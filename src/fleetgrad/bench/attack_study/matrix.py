@@ -68,8 +68,7 @@ _FAILOVER_ATTACKS = ("adaptive", "adaptive_small", "decoys", "ipm_noisy", WORST_
 _MAJORITY_ATTACKS = ("adaptive_decoys", "drift", "drift_hidden", "huge_noise", "sign_flip", WORST_ATTACK)
 _OTHER_TASKS = ("inventory", "valve", "battery")
 _HONEST_ABLATIONS = {
-    "slow_links_uncorrected": (_SLOW_LINKS, "learning.staleness=none"),
-    "slow_links_discarded": (_SLOW_LINKS, "learning.staleness=discard"),
+    "slow_links_uncorrected": (_SLOW_LINKS, "learning.corrective_steps=0"),
     **{f"budget_{budget}": (f"fleet.byte_budget={budget}",) for budget in BYTE_BUDGETS},
 }
 # 4,000 adversarial identities, a fifth of the enrolled fleet, of which about 570 submit at any time.

@@ -30,8 +30,8 @@ class BuildingTask:
     action_kind: ActionKind = "continuous"
     horizon = HOUR_COUNT
     has_derivatives = True
-    action_std = 0.07
-    """Exploration noise of 0.35 K. More biases the deployed policy away from the comfort limit."""
+    action_std = 0.05
+    """Exploration noise of 0.25 K. More biases the deployed policy away from the comfort limit."""
 
     def __init__(self, config: EnvironmentConfig, calendar: Calendar | None = None) -> None:
         """If `calendar` is given, the files that `config.calendar` names are not read."""

@@ -1,19 +1,20 @@
 """The Fisher metric of the active block, in which distance means change in behaviour."""
 
-import math
 from itertools import pairwise
 
 import numpy as np
-from scipy.linalg import cholesky, solve_triangular
+from scipy.linalg import cholesky
 from scipy.linalg.blas import strmm
 from scipy.linalg.lapack import strtri
 
-from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, process_row_chunks
+from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, IntArray, compute_row_norms, process_row_chunks
 
 _MIN_RIDGE = 1e-12
 _PANEL_WIDTH = 192
-_ROWS_PER_COEFFICIENT = 8
-_MIN_COVARIANCE_WEIGHT = 0.02
+_MIN_RIDGE_TRACE = 4.0
+"""The trace of the part of the ridge that does not depend on the Fisher matrix."""
+_MAX_NOISE_RATIO = 2.0
+"""Bounds the whitened variance of the encoding noise, relative to that of the gradient."""
 
 
 class Metric:
@@ -29,18 +30,13 @@ class Metric:
         damped = np.array(fisher.T, np.float32, order="F")
         self.ridge: float = (damping + noise) * mean_eigenvalue
         damped[np.diag_indices_from(damped)] += self.ridge
-        factor = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
-        self._inverse_factor: FloatArray = strtri(factor, lower=True, overwrite_c=True)[0]
+        self._factor: FloatArray = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
+        self._inverse_factor: FloatArray = strtri(self._factor, lower=True)[0]
         inverse_trace = float(np.vecdot(self._inverse_factor.T, self._inverse_factor.T).sum(dtype=np.float64))
         self.expected_norm: float = max(len(fisher) - damping * mean_eigenvalue * inverse_trace, 1e-6) ** 0.5
         """The root mean square norm of whitened, encoded gradients whose second moment is F."""
         self.effective_rank: float = max(len(fisher) - self.ridge * inverse_trace, 1)
         """About the count of eigenvalues of F above the ridge."""
-        self._noise_gain = noise * inverse_trace / len(fisher)
-
-    def predict_spread(self, gradient_norm: float) -> float:
-        """Return an encoded gradient's whitened distance from its mean. Encoding noise grows with norm."""
-        return math.sqrt(self.effective_rank + self._noise_gain * gradient_norm**2)
 
     def whiten_gradients(self, gradients: FloatArray) -> FloatArray:
         """Whiten a vector, or each row of a matrix."""
@@ -63,24 +59,34 @@ class Metric:
         process_row_chunks(whiten_chunk, len(rows))
         return rows
 
-    def whiten_step(self, values: FloatArray) -> FloatArray:
-        step: FloatArray = solve_triangular(
-            self._inverse_factor, values.astype(np.float32), trans="T", lower=True, check_finite=False
-        )
-        return step
+    def compute_clipping_scales(self, rows: FloatArray) -> FloatArray:
+        """Return the factors that put whitened `rows` in units of `expected_norm`, clipped to norm one."""
+        return 1 / np.maximum(compute_row_norms(rows), self.expected_norm)
 
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
         """Return the real coefficients of a whitened step, or of each row of a matrix of steps."""
         return step.astype(np.float32) @ self._inverse_factor
 
+    def round_step(self, values: FloatArray, rng: np.random.Generator) -> IntArray:
+        """Return integers whose expectation is `values`, and whose error is short in this metric.
 
-def update_covariance(previous: FloatArray | None, rows: FloatArray) -> FloatArray:
-    """Blend the covariance of `rows` into `previous`, a running mean over about eight rows per column."""
-    target_count = _ROWS_PER_COEFFICIENT * rows.shape[1]
-    centered = rows[:: 1 + len(rows) // target_count] - rows.mean(axis=0)
-    covariance: FloatArray = centered.T @ centered
-    weight = 1 if previous is None else min(max(len(rows) / target_count, _MIN_COVARIANCE_WEIGHT), 1)
-    covariance *= weight / len(centered)
-    if previous is not None:
-        covariance += (1 - weight) * previous
-    return covariance
+        Each coefficient compensates for the errors of those rounded before it (Babai's nearest plane).
+        """
+        couplings = self._factor / self._factor.diagonal()
+        dithered, errors = values + rng.random(len(values)), np.zeros(len(values), np.float32)
+        for index in reversed(range(len(values))):
+            errors[index] = (dithered[index] - couplings[index:, index] @ errors[index:]) // 1 - values[index]
+        rounded: IntArray = np.rint(values + errors).astype(np.int32)
+        return rounded
+
+
+def create_metric(fisher: FloatArray, damping: float, noise: float) -> Metric:
+    """Raise `damping` if `fisher` is small or has a low rank.
+
+    A small one, as of discrete actions, asks for changes of the coefficients that are far from linear. In the
+    null space of one of low rank, a step is only encoding noise.
+    """
+    damping += _MIN_RIDGE_TRACE / max(float(fisher.trace()), 1e-9)
+    metric = Metric(fisher, damping, noise)
+    min_damping = noise * len(fisher) / (_MAX_NOISE_RATIO * metric.effective_rank)
+    return metric if min_damping <= damping else Metric(fisher, min_damping, noise)

@@ -1,0 +1,1 @@
+"""Limits what adversaries can do to a step. docs/algorithm.md has the theorem."""

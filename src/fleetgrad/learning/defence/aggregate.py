@@ -1,0 +1,82 @@
+"""The robust aggregate of one round: a weighted mean, shrunk along the directions in which rows disagree."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.learning.defence.coalition import compute_coalition_weights, find_coalition
+from fleetgrad.learning.defence.covariance import Covariance
+from fleetgrad.learning.defence.pushes import compute_push_weights
+
+MAX_SAMPLE_COUNT = 384
+"""A larger round estimates its covariance from a random sample of its rows."""
+
+
+class Evidence(NamedTuple):
+    """What the defence knows that the round's rows cannot change. Each field has one vector per row."""
+
+    displacements: FloatArray
+    """The directions in which the policy has moved since some earlier versions."""
+    simulator_rows: FloatArray
+    """The clipped gradients of the simulator's members."""
+
+
+class Aggregate(NamedTuple):
+    mean: FloatArray
+    direction: FloatArray
+    coalition_weights: FloatArray
+    push_weights: FloatArray
+    """Zero for the rows that take no part."""
+
+    @property
+    def weights(self) -> FloatArray:
+        return self.coalition_weights * self.push_weights
+
+    @property
+    def coalition_fraction(self) -> float:
+        """The weight that a coalition lost, as a fraction of all rows."""
+        return 1 - float(self.coalition_weights.mean())
+
+
+def aggregate_rows(
+    rows: FloatArray, scales: FloatArray, evidence: Evidence | None, rng: np.random.Generator
+) -> Aggregate:
+    """Aggregate the rows `scales[i] * rows[i]`, whose norms are at most one.
+
+    A row with a scale of zero only dilutes the mean. Without `evidence`, all other rows have weight one.
+    """
+    indexes = np.flatnonzero(scales)
+    coalition_weights, push_weights = np.ones_like(scales), np.sign(scales)
+    if len(indexes) == 0:
+        return Aggregate(scales @ rows, scales @ rows, coalition_weights, push_weights)
+    sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
+    center, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
+    if evidence is not None:
+        pushes = rows @ evidence.displacements.T * scales[:, None]
+        push_weights[indexes] = compute_push_weights(
+            pushes[indexes], evidence.simulator_rows @ evidence.displacements.T
+        )
+        test, sample_scores = find_coalition(covariance, pushes[sample])
+        scores = rows @ test * scales - center @ test
+        scores[sample] = sample_scores
+        simulator_scores = (evidence.simulator_rows - center) @ test
+        coalition_weights[indexes] = compute_coalition_weights(scores[indexes], simulator_scores)
+        if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
+            del covariance  # it holds a copy of the sample
+            _, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
+    weights = coalition_weights * push_weights
+    mean = (weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows
+    return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, push_weights)
+
+
+def _estimate_covariance(
+    rows: FloatArray, scales: FloatArray, sample: IntArray, weights: FloatArray
+) -> tuple[FloatArray, Covariance]:
+    """Return the weighted mean of the sampled rows, and the covariance of their weighted deviations."""
+    deviations = rows[sample]
+    deviations *= scales[sample, None]
+    center = weights[sample] @ deviations / weights[sample].sum()
+    deviations -= center
+    deviations *= weights[sample, None]
+    return center, Covariance(deviations)

@@ -1,0 +1,1 @@
+"""Turns an aggregate of gradients into a change of the active block."""

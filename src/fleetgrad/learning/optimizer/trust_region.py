@@ -1,0 +1,40 @@
+"""Rounds a step to the lattice, and shortens it until its measured divergences are within their bounds."""
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.config.learning import LearningConfig
+from fleetgrad.learning.reference import Reference
+
+_MAX_TRIALS = 6
+_MAX_COEFFICIENT_CHANGE = 0.15
+"""The root mean square of one step. A longer one rotates the network's features, whatever its divergence."""
+
+
+def limit_step(
+    config: LearningConfig,
+    reference: Reference,
+    base_parameters: FloatArray,
+    values: FloatArray,
+    rng: np.random.Generator,
+) -> tuple[IntArray, float]:
+    """Return `values` times a scale in [0, 1] in lattice units, and the divergence of the rounded policy.
+
+    That policy is within `max_step_divergence` of the reference. It is within `max_drift_divergence` of
+    `base_parameters`, or no further from them than the reference is. A non-finite divergence fails both.
+    """
+    lattice_step = reference.basis.spec.lattice_step
+    base_outputs = reference.compute_outputs(base_parameters)
+    max_drift = max(
+        config.max_drift_divergence, reference.compute_divergence(base_outputs, reference.outputs)
+    )
+    scale = _MAX_COEFFICIENT_CHANGE / max(float(np.sqrt(np.mean(values**2))), _MAX_COEFFICIENT_CHANGE)
+    for _ in range(_MAX_TRIALS):
+        delta = reference.metric.round_step(scale * values / lattice_step, rng)
+        outputs = reference.compute_outputs(reference.add_step(delta * lattice_step))
+        divergence = reference.compute_divergence(reference.outputs, outputs)
+        drift = reference.compute_divergence(base_outputs, outputs)
+        if divergence <= config.max_step_divergence and drift <= max_drift:
+            return delta, divergence
+        scale /= 2
+    return np.zeros(len(values), np.int32), 0.0
