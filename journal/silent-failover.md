@@ -53,12 +53,16 @@ schedule are never hedged, because they arrive in storms.
 
 `bench scale --directory`, with five 8-core replicas and one machine for all agents. The replica that led both etcd and the learners was frozen for good.
 
-| Code | Fetch p99 with retries | Requests in the run | Bytes per online hour |
-|---|---|---|---|
-| With the hedge | 0.61 s | 562,000 | 15,700 |
-| 0.4.0 | 6.2 s | 567,000 | 21,900 |
+| Code, in the order of the runs | Fetch p99 with retries | Fetches before the storm: served, unanswered | Requests in the whole run | Its bytes per online hour |
+|---|---|---|---|---|
+| With the hedge | 0.61 s | 21,400, 2,100 | 562,000 | 15,700 |
+| 0.4.0 | 6.2 s | 19,000, 1,500 | 567,000 | 21,900 |
+| With the hedge, and a version 0 that is not zero | 0.63 s | 21,300, 1,800 | 718,000 | 32,700 |
 
-The releases differ in more than the hedge, which cannot explain fewer bytes. The request count shows that it adds none.
+The three differ in much more than the hedge, so this is no clean measure of its traffic. A hedge is wasted only if the first fetch is served after more
+than 0.5 s, and the p99 of served fetches was 0.16 s, so it adds under 1%. The other 12% more fetches probably come from the new windows and planner.
+The third run's 156,000 further requests match one more exchange for each of the first 150,000 agents, whose version 0 no longer fits a reply without a cookie.
+Neither explanation was tested alone.
 
 ## Slow disks
 
