@@ -25,7 +25,7 @@ class FedPgBrConfig(Section, frozen=True):
     round trips fit an iteration (journal/fedpg-br-baseline.md).
     """
 
-    sigma: Annotated[float, Meta(gt=0)] = 85.0
+    sigma: Annotated[float, Meta(gt=0)] = 250.0
     """The assumed bound on the distance of a gradient estimate from the true gradient."""
     failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.6
     """The paper's delta."""
@@ -34,14 +34,14 @@ class FedPgBrConfig(Section, frozen=True):
 
     optimizer: Literal["adam", "ascent"] = "adam"
     """The reference code's Adam, or the paper's plain ascent."""
-    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 6.5
+    learning_rate: Annotated[float, Meta(gt=0, le=1000)] = 3.0
     fan_in_exponent: Annotated[float, Meta(ge=0, le=4)] = 2.0
     """Each layer's learning rate is divided by its input count to this power. The paper has 0."""
     decay_hours: Annotated[float, Meta(gt=0)] = 0.5
     """The learning rate is divided by 1 + fleet hours / decay_hours. The paper has inf."""
-    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.5
+    momentum: Annotated[float, Meta(ge=0, lt=1)] = 0.65
     """Adam's beta 1."""
-    second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.9
+    second_moment_decay: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     """Adam's beta 2."""
     mean_step_count: Annotated[float, Meta(ge=1, le=10_000)] = 1.0
     """The mean of the geometric number of inner steps: 1 + B / b in the reference code.
