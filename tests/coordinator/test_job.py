@@ -166,7 +166,7 @@ def test_edited_environment_is_refused_until_an_update_commits_it(monkeypatch, n
 def test_edited_bounds_and_rounding_errors_leave_the_job_as_committed(monkeypatch, name, value):
     archive = create_archive(TANK_JOB)
     monkeypatch.setenv(f"TANK_{name}", value)
-    assert load_committed_job(archive).task.observation_schema["observation_0"][1:] == (5.0, 5.0)
+    assert load_committed_job(archive).task.observation_schema["observation_0"][1:] == (5.0, 0.625)
 
 
 @pytest.mark.parametrize(("max_level", "expected"), [("2e5", (1e5, 1e5)), ("2e6", (0, 1)), ("inf", (0, 1))])

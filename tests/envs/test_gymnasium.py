@@ -160,9 +160,8 @@ def test_step_result_of_another_size_is_refused(monkeypatch, step_result, expect
 def test_step_result_of_the_old_gym_interface_is_refused(monkeypatch):
     monkeypatch.setattr(EchoEnvironment, "step", lambda self, action: (np.ones(1), 0.0, False, {}))
     monkeypatch.setattr(gymnasium, "EchoEnvironment", EchoEnvironment, raising=False)
-    task = create_from_table(name="gymnasium:EchoEnvironment", horizon=3)
     with pytest.raises(InputError, match="expected a tuple of 5 values"):
-        task.start_episodes("fleet", INDEXES, INDEXES).step(np.zeros((len(INDEXES), 1)))
+        create_from_table(name="gymnasium:EchoEnvironment", horizon=3)
 
 
 class MeterEnvironment(EchoEnvironment):
@@ -179,6 +178,15 @@ class MeterEnvironment(EchoEnvironment):
 
 gymnasium.register("Meter-v0", MeterEnvironment, max_episode_steps=3)
 gymnasium.register("Normalized-v0", lambda: gymnasium.wrappers.NormalizeObservation(EchoEnvironment()))
+
+
+@pytest.mark.parametrize(
+    ("bound", "limit", "expected_scale"),
+    [(80, 80, 80), (80, 17, 10), (80, 0.1, 5), (1, 0.1, 0.5), (0.25, 0.01, 0.25)],
+)
+def test_loose_bound_is_narrowed_towards_the_sampled_values(bound, limit, expected_scale):
+    task = create_from_table(name="Meter-v0", options={"low": -bound, "high": bound, "limit": limit})
+    assert task.observation_schema["observation_0"][1:] == (0, expected_scale)
 
 
 def test_large_bound_gives_the_scale_only_if_values_are_of_its_order():
@@ -215,7 +223,7 @@ def test_other_interface_than_gymnasiums_is_refused(monkeypatch, attribute, valu
         )
 
 
-@pytest.mark.parametrize(("member_options", "created_count"), [({}, 6), ({"value": [1, 2]}, 7)])
+@pytest.mark.parametrize(("member_options", "created_count"), [({}, 6), ({"value": [1, 2]}, 15)])
 def test_every_instance_is_closed_once(monkeypatch, member_options, created_count):
     gc.collect()
     closed = []

@@ -62,7 +62,9 @@ def test_advantages_have_unit_norm_ignore_the_reward_scale_and_skip_padding(epis
     np.testing.assert_allclose(scaled, advantages, atol=1e-6)
 
 
-@pytest.mark.parametrize(("step_count", "expected_discount"), [(100, 1.0), (101, 0.98), (400, 0.99)])
+@pytest.mark.parametrize(
+    ("step_count", "expected_discount"), [(100, 1.0), (101, 0.98), (320, 0.9875), (1000, 0.99)]
+)
 def test_omitted_discount_follows_the_episode_length(step_count, expected_discount):
     trajectories = create_trajectories(np.random.default_rng(0), step_count=step_count)
     trajectories.active[0] = True

@@ -52,7 +52,7 @@ class LearningConfig(Section, frozen=True):
     episodes_per_gradient: Annotated[int, Meta(ge=2, le=4096)] = 0
     """0, which no scenario can state, is an omitted key until `resolve_job` chooses a count for the task."""
     discount: Annotated[float, Meta(ge=0, le=1)] | None = None
-    """If None, 1 for episodes of up to 100 steps, and otherwise a lookahead of a quarter of an episode."""
+    """If None, 1 for episodes of up to 100 steps, and 0.98 to 0.99 for longer ones."""
     step_size: Annotated[float, Meta(gt=0, le=100)] = 6.0
     """The length of the first steps in the Fisher metric, per unit of the aggregate."""
     step_decay_versions: Annotated[float, Meta(gt=0)] = 35.0

@@ -53,7 +53,7 @@ class LoadedJob(NamedTuple):
     """Its spec has the job's current `action_std`, and so may not have the provisioned fingerprint."""
 
 
-def _apply_scaling(config: EnvironmentConfig, fields: list[ObservationField]) -> EnvironmentConfig:
+def apply_scaling(config: EnvironmentConfig, fields: list[ObservationField]) -> EnvironmentConfig:
     """Make `fields` the default scaling, in place of the bounds that a Gymnasium environment has today.
 
     Buildings heat by default if `fields` has the observations for it, whatever the weather.
@@ -145,7 +145,7 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
     config = config.inherit_defaults(current.config)
     check_job_changes(list_job_changes(Job(current.config, None), Job(config, None)))
     fields = list(current.inputs.observation_schema.values()) if current.inputs else []
-    environment = _apply_scaling(config.environment, fields)
+    environment = apply_scaling(config.environment, fields)
     calendar, task = _read_task(environment, scales_by_samples=False)
     is_heating_expected = config.environment.heating is None and calendar and calendar.needs_heating
     if is_heating_expected and not environment.heating and current.inputs is not None:
@@ -184,7 +184,7 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
     if inputs is None:
         return capture_job_update(config, job, spec)
     calendar = Calendar.from_arrays(safetensors.numpy.load(inputs.calendar)) if inputs.calendar else None
-    task = create_task(_apply_scaling(config.environment, list(inputs.observation_schema.values())), calendar)
+    task = create_task(apply_scaling(config.environment, list(inputs.observation_schema.values())), calendar)
     _check_dimensions(config, task, spec)
     schemas = (describe_task(task).observation_schema, inputs.observation_schema)
     for actual, expected in zip(*map(_list_scaling, schemas), strict=True):

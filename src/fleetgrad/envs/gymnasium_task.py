@@ -28,6 +28,9 @@ _TUNING_ROW_COUNT = 16
 _LARGEST_TRUSTED_BOUND = 1e6  # a larger bound, such as 1e8, often stands for "unbounded"
 _LARGEST_UNSCALED_VALUE = 100  # a larger input saturates the policy's first layer
 _MIN_USED_RANGE_FRACTION = 0.1
+_MIN_NARROWING, _MAX_NARROWING = 4, 16
+_MIN_NARROWED_SCALE = 0.5
+"""Bounds that are already this small are kept, since a trained policy often reaches them."""
 _SAMPLE_ROW_COUNT, _SAMPLE_STEP_COUNT = 4, 200
 
 
@@ -217,9 +220,24 @@ class GymnasiumTask:
                     "observation_offset and observation_scale so that each value is of order one"
                 )
         low, high = np.where(is_bounded, low, -0.5), np.where(is_bounded, high, 0.5)
-        return np.array(config.observation_offset or low + high), np.array(
-            config.observation_scale or high - low
-        )
+        offsets, scales = np.array(config.observation_offset or low + high), high - low
+        if scales_by_samples and is_bounded.any() and not config.observation_scale:
+            scales = np.where(is_bounded, self._narrow_scales(offsets, scales), scales)
+        return offsets, np.array(config.observation_scale or scales)
+
+    def _narrow_scales(self, offsets: FloatArray, scales: FloatArray) -> FloatArray:
+        """Correct loose bounds, which would make an input too small for the policy to learn from.
+
+        Every process must find the same result, so the factor is a power of two, and is 1 for an
+        environment that its seeds do not reproduce.
+        """
+        samples = self._sample_observations()
+        if not np.array_equal(samples, self._sample_observations()):
+            return scales
+        magnitudes = np.sqrt(np.mean(np.square((samples - offsets) / scales), axis=0))
+        is_loose = (magnitudes < 1 / _MIN_NARROWING) & (np.ptp(samples, axis=0) > 0)
+        factors = 2 ** np.rint(np.log2(np.maximum(magnitudes, 1 / _MAX_NARROWING)))
+        return np.where(is_loose, np.clip(_MIN_NARROWED_SCALE, factors * scales, scales), scales)
 
     def scale_observations(self, observations: FloatArray) -> FloatArray:
         scaled: FloatArray = ((observations - self._offsets) / self._scales).astype(np.float32)

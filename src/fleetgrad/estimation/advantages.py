@@ -10,14 +10,14 @@ _EPISODES_PER_SEED = 4
 _RIDGE = 10.0
 """In steps: observations are of order one."""
 _MAX_UNDISCOUNTED_STEPS = 100
-_MIN_LOOKAHEAD_STEPS = 50
+_MIN_LOOKAHEAD_STEPS, _MAX_LOOKAHEAD_STEPS = 50, 100
 
 
 def choose_discount(step_count: int) -> float:
     """Return 1 for short episodes. In long ones, rewards a quarter of an episode away are mostly noise."""
     if step_count <= _MAX_UNDISCOUNTED_STEPS:
         return 1.0
-    return 1 - 1 / max(step_count / 4, _MIN_LOOKAHEAD_STEPS)
+    return 1 - 1 / min(max(step_count / 4, _MIN_LOOKAHEAD_STEPS), _MAX_LOOKAHEAD_STEPS)
 
 
 def compute_discounted_sums(values: FloatArray, discount: float) -> FloatArray:

@@ -11,8 +11,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.agent.channel import HTTP_IPV4_OVERHEAD, UDP_IPV4_OVERHEAD
+from fleetgrad.config.environment import BUILDINGS
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.coordinator.job_inputs import apply_scaling, load_job
 from fleetgrad.coordinator.population import MIN_POPULATION_FRACTION
 from fleetgrad.coordinator.slots import choose_window_rounds
 from fleetgrad.errors import InputError
@@ -46,6 +48,10 @@ def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
     """Combine the scenario's fleet and environment with the cluster's learning and coordinator settings."""
     job, spec = client.get_job()
     scenario = scenario.inherit_defaults(job)
+    if scenario.environment.name == job.environment.name != BUILDINGS:
+        committed = client.read_job()
+        fields = (committed.inputs or load_job(committed, spec).inputs).observation_schema.values()
+        scenario = replace(scenario, environment=apply_scaling(scenario.environment, list(fields)))
     policy = replace(scenario.policy, action_std=spec.action_std)  # replies bring the current value
     trainer = Trainer(replace(scenario, policy=policy, learning=job.learning, coordinator=job.coordinator))
     advice = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
