@@ -123,11 +123,13 @@ def test_derivatives_match_finite_differences():
             for hour in range(24)
         )
 
-    episodes = BuildingEpisodes(PROBLEM)
+    scales = rng.uniform(0.5, 2, len(INDEXES))
+    episodes = BuildingEpisodes(PROBLEM, scales)
     compute_objective(episodes, actions)
     gradients = list(map(episodes.backpropagate_step, reward_weights[::-1], observation_weights[::-1]))[::-1]
     high, low = (
-        compute_objective(BuildingEpisodes(PROBLEM), actions + step * direction) for step in (1e-4, -1e-4)
+        compute_objective(BuildingEpisodes(PROBLEM, scales), actions + step * direction)
+        for step in (1e-4, -1e-4)
     )
     is_close = np.isclose((gradients * direction).sum(axis=(0, 2)), (high - low) / 2e-4, rtol=1e-3, atol=0.02)
     assert is_close.mean() > 0.96  # in the other rows, the step crosses a point without a derivative
@@ -158,6 +160,17 @@ def test_model_fitted_to_one_week_predicts_the_year_better_than_the_nameplate():
         )
         errors.append(np.abs(stack_field(problem.run_schedule(actions), "power") - expected).mean())
     assert errors[0] < 0.7 * errors[1]
+
+
+def test_training_draws_cold_days_more_often_without_biasing_the_return():
+    indexes, returns, temperatures = np.arange(20_000), [], []
+    for task in (TASK, TASK.training_task):
+        episodes = task.start_episodes("simulator", indexes, indexes)
+        returns.append(sum(episodes.step(np.full((len(indexes), 1), 0.4))[0] for _ in range(24)))
+        temperatures.append(episodes.problem.days.weather.temperature.mean())
+    assert temperatures[1] < temperatures[0] - 3
+    assert returns[1].mean() == pytest.approx(returns[0].mean(), rel=0.04)
+    assert returns[1].std() < 0.6 * returns[0].std()
 
 
 def test_default_schedules_are_the_tuned_ones():

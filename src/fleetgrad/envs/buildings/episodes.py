@@ -11,8 +11,8 @@ from fleetgrad.envs.buildings.problem import ControlProblem, Transition
 class BuildingEpisodes:
     """One day per row, from midnight to midnight."""
 
-    def __init__(self, problem: ControlProblem) -> None:
-        self.problem = problem
+    def __init__(self, problem: ControlProblem, reward_scales: FloatArray | None = None) -> None:
+        self.problem, self._reward_scales = problem, reward_scales
         self.transitions: list[Transition] = []
         self._state = problem.initial_state
         self._observer = Observer(problem.buildings.nameplate, problem.days, self._state[0])
@@ -34,11 +34,16 @@ class BuildingEpisodes:
         self.transitions.append(transition)
         self._state = transition.state
         self._observer.record_hour(transition.state[0], transition.cooling)
-        return transition.reward, np.full(row_count, hour == HOUR_COUNT - 1)
+        rewards = (
+            transition.reward if self._reward_scales is None else transition.reward * self._reward_scales
+        )
+        return rewards, np.full(row_count, hour == HOUR_COUNT - 1)
 
     def backpropagate_step(
         self, reward_gradients: FloatArray, observation_gradients: FloatArray
     ) -> FloatArray:
+        if self._reward_scales is not None:
+            reward_gradients = reward_gradients * self._reward_scales
         self._backpropagated_count += 1
         hour = len(self.transitions) - self._backpropagated_count
         temperature_gradients, cooling_gradients = self._observer.backpropagate_hour(observation_gradients)

@@ -140,14 +140,15 @@ class Observer:
             load_ratio / self._signed_capacity,
         )
 
-    def get_unscaled_observations(self, hour: int) -> FloatArray:
-        values = self._values[hour % HOUR_COUNT]
+    def _fill_sensors(self, hour: int) -> FloatArray:
+        values: FloatArray = self._values[hour % HOUR_COUNT]
         values[0], values[1], values[2] = self._indoor, self._smoothed_indoor, self._load_ratio
-        observations: FloatArray = values.T.copy()
-        return observations
+        return values
+
+    def get_unscaled_observations(self, hour: int) -> FloatArray:
+        return self._fill_sensors(hour).T.copy()
 
     def get_observations(self, hour: int) -> FloatArray:
-        observations = self.get_unscaled_observations(hour)
-        observations -= self._offsets
+        observations: FloatArray = np.subtract(self._fill_sensors(hour).T, self._offsets, order="C")
         observations /= self._scales
         return observations

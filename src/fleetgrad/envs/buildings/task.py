@@ -9,6 +9,7 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.envs.buildings import baselines, days
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
+from fleetgrad.envs.buildings.day_sampler import DaySampler
 from fleetgrad.envs.buildings.days import HOUR_COUNT
 from fleetgrad.envs.buildings.episodes import BuildingEpisodes
 from fleetgrad.envs.buildings.observations import ALL_YEAR_OBSERVATION_SCHEMA, OBSERVATION_SCHEMA
@@ -23,6 +24,7 @@ __all__ = ["BuildingEpisodes", "BuildingTask"]
 
 _TUNING_ROW_COUNT = 512
 _COMMON_DAY_COUNT = 20
+_BUILDINGS_PER_DAY = 16
 
 
 class BuildingTask:
@@ -50,7 +52,10 @@ class BuildingTask:
 
     @cached_property
     def training_task(self) -> "BuildingTask":
-        """This task, with each fleet member's building replaced by the model that its controller fits."""
+        """This task, with each fleet member's building replaced by the model that its controller fits.
+
+        With heating, its episodes also draw a calendar's days by importance.
+        """
         task = copy.copy(self)
         task._fitted_models = self.create_fitted_models("fleet")
         task.training_task = task
@@ -117,10 +122,26 @@ class BuildingTask:
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> BuildingEpisodes:
-        problem = self.create_problem(population, member_indexes, episode_seeds)
+        day_indexes = reward_scales = None
+        if self._fitted_models and self._calendar and self.has_heating and population != "evaluation":
+            member_keys = derive_member_keys(self._config.seed, population, member_indexes)
+            day_indexes, reward_scales = self._day_sampler.draw_days(derive_keys(member_keys, episode_seeds))
+        problem = self.create_problem(population, member_indexes, episode_seeds, day_indexes)
         if self._fitted_models and population == "fleet":
             problem = self._fitted_models.replace_buildings(problem, member_indexes)
-        return BuildingEpisodes(problem)
+        return BuildingEpisodes(problem, reward_scales)
+
+    @cached_property
+    def _day_sampler(self) -> DaySampler:
+        assert self._calendar is not None
+        day_indexes = self._calendar.list_day_indexes("fleet")
+        rows, members = (
+            day_indexes.repeat(_BUILDINGS_PER_DAY),
+            np.tile(np.arange(_BUILDINGS_PER_DAY), len(day_indexes)),
+        )
+        problem = self.create_problem("fleet", members, rows, rows)
+        returns = problem.compute_schedule_returns(baselines.plan_tuned_precooling(problem.days))
+        return DaySampler(day_indexes, np.abs(returns).reshape(len(day_indexes), -1).mean(axis=1))
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
         member_keys = derive_member_keys(self._config.seed, population, member_indexes)
