@@ -1,5 +1,7 @@
 # Slots, the adversary bound and pauses
 
+[population.md](population.md) replaces the fixed floor and the hysteresis below.
+
 ## Problem
 
 600 attackers who submit every round, against 2,400 honest agents who submit every eighth, are two thirds of a
