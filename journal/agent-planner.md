@@ -169,3 +169,7 @@ otherwise a neighbour. A submission that arrived early was at first refused as s
 | 120 | 1.00, 0.99, 0.99 | 1.00, 1.00, 0.99 |
 | 30 | 1.00, 1.00, 1.00 | 1.00, 0.96, 0.59 |
 | 20 | 1.00, 1.00, 0.99 | 0.99, 0.53, 0.45 |
+
+At a rotation of 30, a 600 s link whose address changes with every exchange got no gradient applied. Each of its updates spans two or three
+blocks, a padded request brings one part, and the second round trip made the policy stale. It now asks at once for the update to each expected
+rotation and from the last one to the head. That restores over 80% of its slots, for 60 KB an hour at windows of 8 rounds.

@@ -75,9 +75,12 @@ def test_share_recovers_after_the_delay_changes(first_delay, second_delay):
 
 @pytest.mark.parametrize("delay_seconds", [0.5, 600])
 @pytest.mark.parametrize("rebinding_seconds", [0, 100, 2 * HOUR])
-def test_changing_addresses_keep_the_share_of_slots(rebinding_seconds, delay_seconds):
+@pytest.mark.parametrize(("rotation_versions", "max_bytes_per_hour"), [(120, 50_000), (30, 65_000)])
+def test_changing_addresses_keep_the_share_of_slots(
+    rebinding_seconds, delay_seconds, rotation_versions, max_bytes_per_hour
+):
     """With `rebinding_seconds` 0, every request has a new source address."""
-    world = World()
+    world = World(rotation_versions=rotation_versions)
     world.change_blocks(5)
     controller, request_numbers = Controller(world, delay_seconds=delay_seconds), itertools.count()
     controller.get_source_host = lambda: str(
@@ -86,7 +89,7 @@ def test_changing_addresses_keep_the_share_of_slots(rebinding_seconds, delay_sec
     world.run_for(2.5 * HOUR)
     start_time = world.now
     assert measure_slot_shares(world, [controller], 4)[0] > (0.8 if delay_seconds == 600 else 0.95)
-    assert controller.sum_bytes(start_time) < 4 * 50_000
+    assert controller.sum_bytes(start_time) < 4 * max_bytes_per_hour
 
 
 def test_expired_cookie_is_renewed(monkeypatch):

@@ -67,7 +67,8 @@ class Transmission(NamedTuple):
 class SentRequest:
     request: Request
     base: Policy | Download | None
-    """The policy that the request's fetch names as its base, or the download that will give it."""
+    """The policy that the request's fetch names as its base, or the download that will give it.
+    None if `UpdateChain` finds the base."""
     replica_index: int
     sent_time: float
     timeout_time: float

@@ -7,6 +7,7 @@ from fleetgrad.agent.link import HEDGE_DELAY_SECONDS, Link
 from fleetgrad.agent.planner import SlotPlanner
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
+from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, Fetch, Reply
 
 _MAX_PROBE_INTERVAL_SECONDS = 300.0
@@ -27,6 +28,7 @@ class Fetcher:
         self._planner = planner
         self._link = link
         self._sender = sender
+        self._chain = UpdateChain(sync)
         self._refetch_time = -math.inf
         """When to ask for the latest policy outside the plan: at the start, after a failure, and hourly."""
         self._download_resume_time = -math.inf
@@ -58,7 +60,11 @@ class Fetcher:
     def handle_reply(self, sent: SentRequest, reply: Reply, now: float) -> None:
         sync, fetch = self._sync, sent.request.fetch
         self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
-        if reply.part is None or fetch is None or sent.base is None:
+        if reply.part is None or fetch is None:
+            return
+        self._chain.record_head(fetch, reply)
+        if sent.base is None:
+            self._chain.add_reply(sent, reply)
             return
         previous_download = sync.download
         base = sent.base.result if isinstance(sent.base, Download) else sent.base
@@ -104,6 +110,8 @@ class Fetcher:
             base, base_version = download, download.target_version
         if is_planned and self._sender.is_over_pace(now):
             return  # a gradient of an older policy is worth more than none at the end of the hour
+        if self._send_chain(now):
+            return
         fetch = Fetch(base_version, part_count=part_count)
         if not self._sender.send_fetch(fetch, base, now):
             self._refetch_time = now + BUDGET_RETRY_SECONDS
@@ -115,6 +123,17 @@ class Fetcher:
             # Once the link is known to be slow, more probes would only bring the same parts again.
             interval_seconds = max(_MAX_PROBE_INTERVAL_SECONDS, (self._link.round_trip_seconds or 0.0) / 2)
             self._refetch_time = now + min(self._link.timeout_seconds, interval_seconds)
+
+    def _send_chain(self, now: float) -> bool:
+        link, schedule = self._link, self._planner.schedule
+        if schedule is None or link.has_outage or not (link.is_slow and self._sender.pads_fetches):
+            return False
+        min_uplink_seconds = (link.round_trip_seconds or 0.0) / 2 - 2 * link.deviation_seconds
+        arrival_round = self._planner.estimate_round(now + min_uplink_seconds)
+        fetches = self._chain.list_fetches(
+            arrival_round, schedule.rotation_versions, link.timeout_seconds / 3, now
+        )
+        return bool(fetches) and all(self._sender.send_fetch(fetch, None, now) for fetch in fetches)
 
     def _continue_download(self, now: float) -> None:
         download = self._sync.download

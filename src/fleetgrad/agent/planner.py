@@ -67,7 +67,7 @@ class SlotPlanner:
         self.schedule, self._schedule_time, self._close_time = schedule, sent_time, close_time
         self.round_seconds = schedule.round_milliseconds / 1000
         # Rounds stand still during an outage, while the cursors go on. Bring them back.
-        horizon_round = self._estimate_round(now + 2 * self._link.timeout_seconds + self._compute_seconds)
+        horizon_round = self.estimate_round(now + 2 * self._link.timeout_seconds + self._compute_seconds)
         if self._fetched_round > horizon_round + schedule.window_rounds + 1:
             self._fetched_round = self._submitted_round = schedule.round_index - 1
         self._update_deadlines(now)
@@ -86,7 +86,7 @@ class SlotPlanner:
         self._fetched_round = max(self._fetched_round, self._submitted_round)
         self._update_deadlines(now)
 
-    def _estimate_round(self, time: float) -> int:
+    def estimate_round(self, time: float) -> int:
         """Return the round that is open at `time`."""
         assert self.schedule is not None
         return self.schedule.round_index + math.ceil((time - self._close_time) / self.round_seconds)
@@ -107,7 +107,7 @@ class SlotPlanner:
     def _find_deadline(self, after_round: int, lead: float, min_lead: float, now: float) -> SlotDeadline:
         assert self.schedule is not None
         slot_rounds, window_rounds = self.schedule.slot_rounds, self.schedule.window_rounds
-        after_round = max(after_round, self._estimate_round(now + min_lead) - 1)
+        after_round = max(after_round, self.estimate_round(now + min_lead) - 1)
         index = bisect_right(slot_rounds, after_round)
         if index < len(slot_rounds):
             slot_round = slot_rounds[index]

@@ -150,7 +150,7 @@ class PolicySync:
     def _complete_download(self, download: Download) -> None:
         if self.download is not None and self.download.target_version <= download.target_version:
             self.download = None
-        coefficients = self._apply_update(download.base.coefficients, b"".join(filter(None, download.parts)))
+        coefficients = self.apply_update(download.base.coefficients, b"".join(filter(None, download.parts)))
         if coefficients is None or coefficients.digest != download.policy_digest:
             self.verified = self.initial  # the local base is wrong: start again from version 0
             return
@@ -167,7 +167,7 @@ class PolicySync:
             download.target_version, coefficients, self.min_valid_version, self.settings, self.may_act
         )
 
-    def _apply_update(self, base: Coefficients, data: bytes) -> Coefficients | None:
+    def apply_update(self, base: Coefficients, data: bytes) -> Coefficients | None:
         try:
             return base.add_deltas(decode_update(data, self.spec.block_size, self.spec.block_count))
         except UpdateDecodeError:

@@ -46,6 +46,10 @@ class Sender:
         self._listener = listener
         self._byte_budget = byte_budget
 
+    @property
+    def pads_fetches(self) -> bool:
+        return self._channel.pads_fetches
+
     def choose_part_count(self, now: float) -> int:
         """Return how many parts one fetch may ask for."""
         if self._channel.pads_fetches:
@@ -78,7 +82,7 @@ class Sender:
         request = Request(self._identity.spec.fingerprint, 0, submission=submission)
         self._send_request(request, None, _PACING_SHARE, now, is_hedge=True)
 
-    def send_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> bool:
+    def send_fetch(self, fetch: Fetch, base: Policy | Download | None, now: float) -> bool:
         """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
         queries = self._outbox.list_due_queries(now)
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch, queries=queries)

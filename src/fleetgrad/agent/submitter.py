@@ -45,7 +45,7 @@ def select_blocks(
         for offset in (
             lag,
             0 if is_paused else max(lag - _EXPECTED_PAUSE_ROUNDS, 0),
-            min(lag + schedule.window_rounds, schedule.max_version_lag),  # if it misses its slot
+            min(lag + 2 * schedule.window_rounds, schedule.max_version_lag),  # if it misses its slot
         )
     )
     return tuple(sorted({expected, next((block for block in alternatives if block != expected), expected)}))

@@ -17,7 +17,7 @@ class CoordinatorConfig(Section, frozen=True):
     time_scale: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
     """Fleet seconds per wall-clock second. Above 1 only for simulated fleets."""
     max_version_lag: Annotated[int, Meta(ge=0, le=10_000)] = 60
-    rotation_versions: Annotated[int, Meta(ge=1, le=65_535)] = 120
+    rotation_versions: Annotated[int, Meta(ge=1, le=65_535)] = 30
     """Versions for which one block stays active."""
     target_round_size: AgentCount = 250
     min_window_rounds: WindowRounds = 8
