@@ -14,7 +14,7 @@ from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.device_queries import answer_device_query
 from fleetgrad.server.admin.log_queries import answer_log_query
-from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, compute_deviations
+from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.storage.archive import Archive
@@ -148,5 +148,5 @@ def test_slow_links_make_no_suspect_and_a_claimed_lag_hides_none():
     statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 4))
     is_late, is_hostile = agent_indexes < 200, agent_indexes < 100
     statistics[:, 1] -= 0.7 * is_late + 1.5 * is_hostile
-    devices, deviations = compute_deviations(agent_indexes, 40 * is_late, statistics)
-    assert devices[np.abs(deviations).max(axis=1) >= SUSPECT_SCORE].tolist() == list(range(100))
+    devices, scores, _, _ = score_devices(agent_indexes, 40 * is_late, statistics)
+    assert devices[scores >= SUSPECT_SCORE].tolist() == list(range(100))

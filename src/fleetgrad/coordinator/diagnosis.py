@@ -17,7 +17,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.protocol.messages import OutcomeCode
 
-STATISTIC_NAMES = ("norm", "agreement", "similarity", "peer_agreement")
+STATISTIC_NAMES = ("norm", "agreement", "similarity", "peer_agreement", "overlap")
 DEVIATIONS_PER_MEDIAN_DEVIATION = 1.4826
 """Of a normal distribution."""
 
@@ -65,8 +65,8 @@ class Diagnosis(msgspec.Struct, frozen=True, array_like=True):
 def compute_row_statistics(rows: FloatArray) -> FloatArray:
     """Return the `STATISTIC_NAMES` of each row, in robust standard deviations from the round's median.
 
-    They are its log norm, and the mean, maximum and skewness of its cosines with a sample of the other rows.
-    The skewness gives most weight to the rows that are nearly parallel or opposite, which are its peers.
+    They are its log norm, and the mean, maximum, skewness and log mean square of its cosines with a sample
+    of the other rows. The skewness gives most weight to its peers: the nearly parallel or opposite rows.
     """
     reference_count = min(len(rows), _MAX_REFERENCE_ROW_COUNT)
     reference_indexes = np.arange(reference_count) * len(rows) // reference_count
@@ -81,7 +81,13 @@ def compute_row_statistics(rows: FloatArray) -> FloatArray:
             cosines[~np.isfinite(cosines) | (row_indexes[chunk, None] == reference_indexes)] = 0
             squares = cosines * cosines
             skewness = np.vecdot(squares, cosines) / squares.sum(axis=1) ** 1.5
-        columns = [np.log(norms.clip(1e-30, 1e30)), cosines.mean(axis=1), cosines.max(axis=1), skewness]
+        columns = [
+            np.log(norms.clip(1e-30, 1e30)),
+            cosines.mean(axis=1),
+            cosines.max(axis=1),
+            skewness,
+            np.log(squares.mean(axis=1) + 1e-9),
+        ]
         return np.stack(columns)
 
     values = np.nan_to_num(np.hstack(process_row_chunks(compute_chunk, len(rows))), posinf=0, neginf=0)

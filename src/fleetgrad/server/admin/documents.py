@@ -95,7 +95,7 @@ class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 class Suspect(msgspec.Struct, frozen=True):
     name: str
     score: float
-    """The device's largest distance from the fleet in any statistic, in standard deviations."""
+    """The device's distance from the fleet over all statistics, in standard deviations."""
     is_suspect: bool
     evidence: str
     submission_count: int

@@ -15,7 +15,7 @@ from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.log_queries import format_time
-from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, compute_deviations
+from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.storage.archive import Archive
 
 _MAX_RECORD_COUNT = 2_000_000
@@ -34,6 +34,10 @@ _DESCRIPTIONS = {
     "peer_agreement": (
         "gradients oppose those of similar devices",
         "gradients agree only with a small group",
+    ),
+    "overlap": (
+        "gradients lie in directions that the fleet does not use",
+        "gradients concentrate in the directions of other devices",
     ),
 }
 """For a statistic below and above the fleet's."""
@@ -86,12 +90,12 @@ class _History:
         round_sizes = list(filter(None, map(len, rounds)))  # A pause must not make the devices look silent.
         recent_count = sum(round_sizes[: (len(round_sizes) + 1) // 2])
         self.is_silent: BoolArray = np.bincount(indexes[:recent_count], minlength=size) == 0
-        self._devices, self._deviations = compute_deviations(
+        self._devices, scores, self._deviations, _ = score_devices(
             indexes[has_statistics], records["lag"][has_statistics], records["statistics"][has_statistics]
         )
-        self.scores: FloatArray = np.full(size, -1.0)
-        """Negative for a device without statistics."""
-        self.scores[self._devices] = np.abs(self._deviations).max(axis=1)
+        self.scores: FloatArray = np.full(size, -np.inf)
+        """Minus infinity for a device without statistics."""
+        self.scores[self._devices] = scores
 
     def list_evidence(self, agent_index: int) -> list[str]:
         evidence = []
@@ -134,7 +138,7 @@ def list_suspects(
     is_evident = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
     is_evident[list(faults)] = True
     scores[is_evident] = np.maximum(scores[is_evident], SUSPECT_SCORE)
-    ranked = _select_highest(scores, is_enrolled & (scores >= 0), query.max_count)
+    ranked = _select_highest(scores, is_enrolled & np.isfinite(scores), query.max_count)
     is_silent = is_enrolled & history.is_silent
     silent = _select_highest(history.submission_counts, is_silent, query.max_count)
     faulty = list(islice(faults, query.max_count))
