@@ -15,6 +15,7 @@ from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.misdirection import Misdirection
 from fleetgrad.simulation.attacks.observer import Goal
 from fleetgrad.simulation.attacks.steering import Steering
+from fleetgrad.simulation.attacks.subgroup import Subgroup
 from fleetgrad.simulation.plugins import create_plugin
 
 _PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_seconds": 300.0}
@@ -85,6 +86,11 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "false_alarm": partial(Steering, goal="false_alarm", magnitude=3.0),
     "constant_shift": partial(Steering, goal="raise_action", shape="shifted", magnitude=1.0),
     "chosen_episodes": partial(Steering, shape="selected", magnitude=1.0),
+    "subgroup": Subgroup,
+    "subgroup_minority": partial(Subgroup, goal="descend_minority"),
+    "subgroup_cancelling": partial(
+        Subgroup, cancel_weight=1.0, subgroup_magnitude=6.0, declares_oldest_version=True
+    ),
     "misdirection": partial(Misdirection, magnitude=3.0, **_PRECISE_LATE_OPTIONS),
     "misdirection_in_turns": partial(
         Misdirection,
