@@ -25,6 +25,8 @@ from fleetgrad.policy.spec import ActionKind
 Environment: TypeAlias = gymnasium.Env[Any, Any]
 
 _TUNING_ROW_COUNT = 16
+_TUNING_STEP_COUNT = 12_000
+"""Bounds rows times horizon times action_size, so that the search does not delay a run's first result."""
 _LARGEST_TRUSTED_BOUND = 1e6  # a larger bound, such as 1e8, often stands for "unbounded"
 _LARGEST_UNSCALED_VALUE = 100  # a larger input saturates the policy's first layer
 _MIN_USED_RANGE_FRACTION = 0.1
@@ -297,7 +299,8 @@ class GymnasiumTask:
     @cached_property
     def _best_constant_action(self) -> Any:
         """Every choice if discrete, otherwise a grid on one dimension at a time, on the fleet population."""
-        indexes = np.arange(_TUNING_ROW_COUNT)
+        row_count = math.ceil(_TUNING_STEP_COUNT / (self.horizon * self.action_size))
+        indexes = np.arange(min(row_count, _TUNING_ROW_COUNT))
 
         def compute_return(action: Any) -> float:
             return float(self._run_constant_action(action, "fleet", indexes, indexes).mean())
