@@ -74,6 +74,14 @@ groups:
           summary: The filter refuses more than 10% of submissions.
           runbook: docs/runbook.md#fleetgradmanyfiltered
 
+      - alert: FleetgradCoalition
+        expr: max by (job) (avg_over_time(fleetgrad_coalition_fraction[15m])) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 5% of submissions lose their weight as a coalition.
+          runbook: docs/runbook.md#fleetgradcoalition
+
       - alert: FleetgradManyStale
         expr: >-
           sum by (job) (rate(fleetgrad_submissions_total{outcome="stale"}[30m]))

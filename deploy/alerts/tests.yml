@@ -9,6 +9,7 @@ tests:
       - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x200}
       - {series: 'fleetgrad_ready{job="fleetgrad"}', values: 1x200}
       - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad"}', values: 86400+60x200}
+      - {series: 'fleetgrad_coalition_fraction{job="fleetgrad"}', values: 0x99 0.2 0x100}
       - {series: 'fleetgrad_version{job="fleetgrad"}', values: 0+2x200}
       - {series: 'fleetgrad_round_seconds{job="fleetgrad"}', values: 30x200}
       - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad"}', values: 1x200}
@@ -65,6 +66,7 @@ tests:
       - {series: 'fleetgrad_evaluated_return{job="fleetgrad-l"}', values: -1+0x1400 -1.5+0x100}
       - {series: 'fleetgrad_thermostat_return{job="fleetgrad-l"}', values: -2+0x1500}
       - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad-o"}', values: _x1480 0+60x20}
+      - {series: 'fleetgrad_coalition_fraction{job="fleetgrad-p"}', values: 0.15x1500}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
       - {series: 'fleetgrad_disk_sync_seconds{job="fleetgrad-n"}', values: 0.4+0x1500}
@@ -88,3 +90,4 @@ tests:
           - {labels: '{alertname="FleetgradDiskSlow", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}
+          - {labels: '{alertname="FleetgradCoalition", job="fleetgrad-p"}', value: 1}

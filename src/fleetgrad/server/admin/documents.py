@@ -177,6 +177,8 @@ class RoundSummary(msgspec.Struct, frozen=True):
     max_version_lag: int | None
     """Of the applied submissions, against the parent version."""
     adversary_bound: int
+    coalition_fraction: float = 0.0
+    """The share of the step's submissions that lost their weight as a coalition."""
 
 
 class LabelSummary(msgspec.Struct, frozen=True):

@@ -160,6 +160,11 @@ class ReplicaMetrics(Collector):
         )
         steps = [summary for summary in statistics.rounds if summary.version]
         yield _create_gauge(
+            "coalition_fraction",
+            "Share of the latest step's submissions that lost their weight as a coalition.",
+            steps[-1].coalition_fraction if steps else None,
+        )
+        yield _create_gauge(
             "median_version_lag",
             "Median lag of the submissions in the latest step.",
             steps[-1].median_version_lag if steps else None,

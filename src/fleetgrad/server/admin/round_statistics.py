@@ -97,6 +97,7 @@ class RoundStatistics:
             median_version_lag=lags[len(lags) // 2] if lags else None,
             max_version_lag=lags[-1] if lags else None,
             adversary_bound=body.adversary_bound,
+            coalition_fraction=body.diagnostics.get("coalition_fraction", 0.0),
         )
         return summary, label_outcomes
 

@@ -1,8 +1,9 @@
-// What the data says about the cluster's health. The limit on refusals is that of deploy/alerts/rules.yml.
+// What the data says about the cluster's health. The first two limits are those of deploy/alerts/rules.yml.
 
 import { formatCount, formatDevices, formatDuration, formatPercent, formatTime } from "./format.js";
 
 const MAX_REFUSED_SHARE = 0.1;
+const MAX_COALITION_SHARE = 0.05;
 const MAX_SUSPECT_SHARE = 0.02;
 const CURRENT_ROUND_COUNT = 20;
 const ROLLBACK_NOTICE_SECONDS = 3600;
@@ -34,9 +35,16 @@ function describeAttack(status, rounds, suspects) {
   const filteredShare = computeShare(rounds, "filtered");
   const suspectCount = suspects?.suspect_count ?? 0;
   const hasManySuspects = suspectCount > MAX_SUSPECT_SHARE * (status.enrolled_count - status.revoked_count);
-  if (filteredShare <= MAX_REFUSED_SHARE && !hasManySuspects) return "";
-  const text = `The filter refused ${formatPercent(filteredShare)} of the submissions in the last ${rounds.length} rounds.`;
-  return suspectCount ? `${text} Suspects: ${formatDevices(suspects.agents.filter((agent) => agent.is_suspect), suspectCount)}.` : text;
+  const steps = rounds.filter((round) => round.version);
+  const coalitionShare = sumValues(steps.map((round) => round.coalition_fraction)) / (steps.length || 1);
+  const sentences = [
+    filteredShare > MAX_REFUSED_SHARE && `The filter refused ${formatPercent(filteredShare)} of recent submissions.`,
+    coalitionShare > MAX_COALITION_SHARE && `${formatPercent(coalitionShare)} of recent submissions lost their weight as a coalition.`,
+  ].filter(Boolean);
+  if (hasManySuspects || (suspectCount > 0 && sentences.length > 0)) {
+    sentences.push(`Suspects: ${formatDevices(suspects.agents.filter((agent) => agent.is_suspect), suspectCount)}.`);
+  }
+  return sentences.join(" ");
 }
 
 /** Return every problem as {label, color, notice}, the most severe first. `suspects` may be null. */

@@ -125,13 +125,17 @@ function drawVersions({ rounds, events, version_lag_limit: lagLimit }) {
   // An event from before `rounds` would follow versions that are not listed.
   const recentEvents = events.filter((event) => event.version && event.unix_time >= (rounds[0]?.unix_time ?? 0));
   const rows = [
-    ...steps.map((round) => [round, formatCount(round.version), countOutcomes(round, OUTCOMES.slice(0, 3)).map(formatCount)]),
-    ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), ["–", "–", "–"]]),
+    ...steps.map((round) => [
+      round,
+      formatCount(round.version),
+      [...countOutcomes(round, OUTCOMES.slice(0, 3)).map(formatCount), formatPercent(round.coalition_fraction)],
+    ]),
+    ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), Array(4).fill("–")]),
   ]
     .map(([{ version, unix_time: time }, title, counts]) => [version, title, formatTime(time), ...counts])
     .sort(([first], [second]) => second - first)
     .slice(0, VERSION_ROW_COUNT);
-  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale"];
+  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale", "In a coalition"];
   const placeholder = "No version in recent rounds";
   drawTable(getElement("versions"), headings, rows, placeholder);
   if (steps.length === 0) return drawPlaceholder(getElement("lag-chart"), placeholder);
