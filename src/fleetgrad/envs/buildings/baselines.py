@@ -38,8 +38,8 @@ TUNED_SCHEDULE = PrecoolingSchedule(
 )
 """The result of `tune_precooling` on the default fleet."""
 TUNED_ALL_YEAR_SCHEDULES = (
-    PrecoolingSchedule(0.39375, 0.2, 0.4125, 0.5, 0.45625, 0.65625, 0.275, 0.14375, 0.21875, 13, 12, 3, 5),
-    PrecoolingSchedule(0.40625, 0.35, 0.43125, 0.6625, 0.4625, 0.65, 0.05, 0.38125, 0.3375, 3, 8, 2, 7),
+    PrecoolingSchedule(0.39375, 0.25, 0.4125, 0.31875, 0.45625, 0.8, 0.275, 0.1875, 0.2125, 13, 10, 3, 4),
+    PrecoolingSchedule(0.4, 0.4, 0.45, 0.48125, 0.4625, 0.71875, 0.1875, 0.4, 0.325, 2, 6, 2, 6),
 )
 """Its results on the cooling days and on the heating days of scenarios/year.toml."""
 _GRADUAL_SCHEDULE = PrecoolingSchedule(0.4, 0.1, 0.4, 0.4, 0.45, 0.65, 0.1, 0.1, 0.3, 2, 8, 2, 8)
