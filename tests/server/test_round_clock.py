@@ -58,6 +58,17 @@ def test_short_outage_keeps_the_schedule(state):
     assert close_times == [60, 90, 120]
 
 
+def test_early_close_after_a_pause_does_not_shift_the_schedule(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    assert clock.get_earliest_close_time(state) == 30
+    assert clock.get_earliest_close_time(replace(state, pause_reason="too_few_agents: 0")) == pytest.approx(
+        24
+    )
+    assert clock.choose_next_close_time(state, 24.0, 25.0) == 60
+    clock.observe_state(replace(state, round_index=1, next_close_seconds=35.0), 25.0, UNIX_TIME)
+    assert clock.close_time == pytest.approx(60)
+
+
 def test_long_outage_is_followed_by_a_whole_round(state):
     assert RoundClock(state, 0.0, UNIX_TIME).choose_next_close_time(state, 999.0, 1000.0) == 1030
 

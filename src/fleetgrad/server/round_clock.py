@@ -2,6 +2,9 @@
 
 from fleetgrad.coordinator.slots import MAX_OVERDUE_ROUNDS
 from fleetgrad.coordinator.state import State
+from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
+
+_EARLY_CLOSE_ROUNDS = 1 - ROW_WAIT_ROUNDS
 
 
 class RoundClock:
@@ -16,7 +19,12 @@ class RoundClock:
         elif state.round_index > self._round_index:  # the entry was not observed when it was committed
             self.close_time = now + _estimate_remaining_seconds(state, unix_time)
         self._round_index = max(self._round_index, state.round_index)
-        self.close_time = min(self.close_time, now + get_round_wall_seconds(state))
+        self.close_time = min(self.close_time, now + _get_max_remaining_seconds(state))
+
+    def get_earliest_close_time(self, state: State) -> float:
+        """After a pause for too few rows, a round may close once its submissions were due to arrive."""
+        is_short_of_rows = state.pause_reason.startswith("too_few_agents")
+        return self.close_time - is_short_of_rows * _EARLY_CLOSE_ROUNDS * get_round_wall_seconds(state)
 
     def set_close_time(self, round_index: int, close_time: float) -> None:
         """Adopt the exact time that this process chose, so that commit latency does not accumulate."""
@@ -40,6 +48,12 @@ def get_round_wall_seconds(state: State) -> float:
     return state.config.round_seconds / state.config.time_scale
 
 
+def _get_max_remaining_seconds(state: State) -> float:
+    """One round, so that a shorter `round_seconds` applies at once, or a little more after an early close."""
+    round_count = state.next_close_seconds / state.config.round_seconds
+    return get_round_wall_seconds(state) * (round_count if 1 < round_count <= 1 + _EARLY_CLOSE_ROUNDS else 1)
+
+
 def _estimate_remaining_seconds(state: State, unix_time: float) -> float:
     """Use the entry's timestamp. An implausible one, or a long outage, makes the round due at once."""
     duration_seconds, round_seconds = (
@@ -49,4 +63,4 @@ def _estimate_remaining_seconds(state: State, unix_time: float) -> float:
     remaining_seconds = state.round_unix_time + duration_seconds - unix_time
     if remaining_seconds <= -MAX_OVERDUE_ROUNDS * round_seconds:
         return 0.0
-    return min(remaining_seconds, duration_seconds, round_seconds)
+    return min(remaining_seconds, duration_seconds, _get_max_remaining_seconds(state))

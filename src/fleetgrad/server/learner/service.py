@@ -108,7 +108,7 @@ class LearnerService:
             timeout_seconds = get_round_wall_seconds(follower.state) + self._step_timeout_seconds
             if worker.preparation_seconds > timeout_seconds:
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
-            remaining_seconds = follower.clock.close_time - time.monotonic()
+            remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
             if remaining_seconds > 0:
                 is_affordable = worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
                 if (election.is_leader or is_affordable) and not follower.state.operator_pause_reason:
@@ -141,7 +141,7 @@ class LearnerService:
                 return
             if isinstance(action, PullCandidates):
                 self._follower.refresh_state()
-                if self._follower.clock.close_time > time.monotonic():
+                if self._follower.clock.get_earliest_close_time(self._follower.state) > time.monotonic():
                     return  # another learner has just closed the round that was due
             action_result = await self._perform_action(election, action, times)
 
