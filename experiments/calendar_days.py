@@ -7,6 +7,7 @@ twin that runs the tuned pre-cooling. After each first hour the learner commits 
 where a real cluster would commit 2,880 in the day.
 """
 
+import itertools
 import json
 import sys
 import tempfile
@@ -30,7 +31,7 @@ from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.learning.interface import GradientBatch, StepContext
 from fleetgrad.protocol.messages import get_active_block
 
-BUILDING_COUNT, ROW_COUNT, ADVERSARY_BOUND = 500, 125, 35
+BUILDING_COUNT, ROW_COUNT, ADVERSARY_BOUND = 250, 125, 35
 DAY_COUNT, VERSIONS_PER_DAY = 7, 60
 SCENARIO = load_scenario(Path("scenarios/murrow.toml"))
 
@@ -65,6 +66,7 @@ class Training:
         self.policies = [Policy(0, create_initial_coefficients(SCENARIO.policy, self.basis, self.task))]
         self._learner = create_learner(SCENARIO.learning, self.basis, self.task, seed)
         self._rng, self._optimizer_state = np.random.default_rng(seed), b""
+        self._round_indexes = itertools.count()
 
     def get_coefficients(self, version):
         return self.policies[version].coefficients
@@ -78,9 +80,10 @@ class Training:
         members, request = self._rng.permutation(healthy)[:ROW_COUNT], SimpleNamespace(policy=policy)
         rows = [self.basis.project(controllers[i].provide_gradient(request).values, block) for i in members]
         result = self._learner.compute_step(
-            StepContext(policy.version, block, self, self._optimizer_state),
+            StepContext(policy.version, block, self, self._optimizer_state, next(self._round_indexes)),
             GradientBatch(np.array(rows), np.full(len(rows), policy.version), members + 1, ADVERSARY_BOUND),
         )
+        assert result.rollback_version is None, result.pause_reason
         if not result.pause_reason:
             self._optimizer_state = result.optimizer_state
             self.policies.append(

@@ -52,7 +52,8 @@ from fleetgrad.server.cluster.local import LocalCluster
 TRAINING_DAY_COUNT = 14
 FIRST_DAY = FIRST_TEST_DAY - timedelta(days=TRAINING_DAY_COUNT)
 DAY_COUNT = (LAST_DAY - FIRST_DAY).days + 1
-DEVICES_PER_HOUSE = 16
+DEVICES_PER_HOUSE = 12
+ROUNDS_PER_DAY = 20  # a real day has 2,880
 JOB = JobConfig(
     learning=LearningConfig(episodes_per_gradient=4),
     coordinator=create_small_fleet_config(round_seconds=1.5, min_window_rounds=1),
@@ -107,7 +108,7 @@ def run_schedule(python, name, schedule):
         return house.compute_test_metrics()
 
 
-def train_policy(houses, directory, seconds_per_day):
+def train_policy(houses, directory):
     """Run the training days. Return the controllers and the last policy."""
     with LocalCluster(directory / "cluster", JOB) as cluster, contextlib.ExitStack() as stack:
         fleet, controllers = SmallFleet(cluster.layout.directory, directory), []
@@ -123,9 +124,10 @@ def train_policy(houses, directory, seconds_per_day):
                 runtime = AgentRuntime(identity, directory / identity.name, basis, controllers[-1], **options)
                 stack.enter_context(runtime)
         for day in range(TRAINING_DAY_COUNT):
+            end_time = time.monotonic() + ROUNDS_PER_DAY * JOB.coordinator.round_seconds
             for house, controller in zip(houses, controllers, strict=True):
                 house.run_day(controller, runtime.policy)
-            time.sleep(seconds_per_day)
+            time.sleep(max(end_time - time.monotonic(), 0))
             states = [(controller.fault.name, controller.acting_version) for controller in controllers]
             print(f"{day=} version={runtime.policy.version} (fault, acting)={states}", file=sys.stderr)
         return controllers, runtime.policy
@@ -147,11 +149,10 @@ def run_baselines(python, name, controller):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("python", help="the interpreter of OCHRE's virtual environment")
-    parser.add_argument("--seconds-per-day", type=float, default=30.0, help="a version takes 1.5 s")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack, threadpool_limits(1):
         houses = [stack.enter_context(HouseProcess(arguments.python, name)) for name in HOUSES]
-        controllers, policy = train_policy(houses, Path(directory), arguments.seconds_per_day)
+        controllers, policy = train_policy(houses, Path(directory))
         for name, house, controller in zip(HOUSES, houses, controllers, strict=True):
             for _ in range(TRAINING_DAY_COUNT, DAY_COUNT):
                 house.run_day(controller, policy)
