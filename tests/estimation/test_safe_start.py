@@ -77,9 +77,11 @@ def test_invalid_schedule_is_refused_with_the_cause(tmp_path, overrides, message
 
 def test_buildings_realize_the_best_version_until_a_rollback_and_then_their_schedule():
     checks = DeviceChecks(TASK, None, plan_tuned_precooling, 64)
-    good_returns = np.linspace(-2, 0, 64)
-    good = RatedVersion(good_returns, np.zeros(4), follows_rollback=False)
-    harmful = RatedVersion(good_returns - 50, np.full(4, -100.0), follows_rollback=False)
-    schedule_return = TASK.compute_baseline_returns(INDEXES[:64], INDEXES[:64])["precooling"].mean()
+    schedule_returns = TASK.compute_baseline_returns(INDEXES[:64], INDEXES[:64])["precooling"]
+    good = RatedVersion(schedule_returns + 1, np.zeros(4), follows_rollback=False)
+    # Only the first of the four sampled buildings is unharmed, so only it acts on this version.
+    harmful = RatedVersion(schedule_returns - 50 * INDEXES[:64], -100.0 * INDEXES[:4], follows_rollback=False)
     realizations = checks.compute_realizations([good, harmful, harmful._replace(follows_rollback=True)])
-    np.testing.assert_allclose(realizations, [(-1, 1), (-1, 0), (schedule_return, 0)])
+    returns, _, shares = np.transpose(realizations)
+    np.testing.assert_allclose(returns - schedule_returns.mean(), [1, 0.75, 0], atol=1e-9)
+    assert shares.tolist() == [1, 0.25, 0.25]

@@ -30,6 +30,7 @@ class RatedVersion(NamedTuple):
 
 class Realization(NamedTuple):
     mean_return: float
+    standard_error: float
     latest_version_share: float
 
 
@@ -53,8 +54,7 @@ class DeviceChecks:
     def compute_realizations(self, versions: Sequence[RatedVersion]) -> list[Realization]:
         """Return the outcome at each of the successive `versions`, which are all that the controllers see.
 
-        Each building's return is corrected by the sample's error for the version or schedule that it runs, so
-        the result is exactly that controller's mean return if all buildings choose the same one.
+        The return is the schedule's over all episodes, plus the sample's mean gain over the schedule.
         """
         problem = self._task.create_problem("evaluation", self._indexes, self._indexes)
         schedule_returns = problem.compute_schedule_returns(
@@ -63,7 +63,6 @@ class DeviceChecks:
         schedule_ratings = rate_schedule(self._problem, self._schedule)
         all_returns = np.array([schedule_returns, *(version.returns for version in versions)])
         sample = np.arange(self._sample_size)
-        sampling_errors = all_returns[:, sample].mean(axis=1) - all_returns.mean(axis=1)
         best_ratings, best_rows = np.full(len(sample), -np.inf), np.zeros_like(sample)
         realizations = []
         for row, version in enumerate(versions, 1):
@@ -71,8 +70,9 @@ class DeviceChecks:
                 best_ratings[:] = -np.inf
             choices = np.array(list(map(choose_controller, schedule_ratings, best_ratings, version.ratings)))
             rows, is_latest = np.choose(choices, [0, best_rows, row]), choices == Choice.LATEST_VERSION
-            mean_return = (all_returns[rows, sample] - sampling_errors[rows]).mean()
-            realizations.append(Realization(float(mean_return), float(is_latest.mean())))
+            returns = schedule_returns.mean() + all_returns[rows, sample] - schedule_returns[sample]
+            standard_error = float(returns.std()) / len(sample) ** 0.5
+            realizations.append(Realization(float(returns.mean()), standard_error, float(is_latest.mean())))
             is_best = is_latest & (version.ratings > best_ratings)
             best_ratings[is_best], best_rows[is_best] = version.ratings[is_best], row
         return realizations

@@ -25,6 +25,7 @@ class CurvePoint(msgspec.Struct):
     mean_return: float
     realized_return: float | None = None
     """Of buildings whose controllers check each version on their own model. None for other tasks."""
+    realized_standard_error: float | None = None
     latest_version_share: float | None = None
     """The share of those controllers that act on this version."""
 
@@ -192,7 +193,7 @@ class RunRecorder:
         for point, result in zip(
             curve, self._device_checks.compute_realizations(rated_versions), strict=True
         ):
-            point.realized_return, point.latest_version_share = result
+            point.realized_return, point.realized_standard_error, point.latest_version_share = result
 
     def _create_group_results(self, statistics: FleetStatistics) -> list[GroupResult]:
         labels = np.array(self._task.get_member_labels("evaluation", self._episode_indexes))
