@@ -76,3 +76,8 @@ All three disks were capped at once, under the 3,000 agents above.
 
 Versions kept their pace in all three. The stated limit is 50 ms, so that the warning comes before the first refusal. The supervisor syncs a page of its own: etcd's histogram
 would need a parser and a window, and shows nothing while a sync hangs or etcd is stopped.
+
+## The cost in speed
+
+Validation takes 6 ms of CPU time for 3,000 rows and 91 ms for 28,000. On the two steadiest of four 8-core virtual machines, `bench round` had a p99 of
+0.71, 0.78, 0.86 and 0.91 s with suspicion and standby preparation, and 0.71, 0.77 and 1.02 s without. The other two machines ranged from 0.9 to 5.7 s either way.
