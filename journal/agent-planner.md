@@ -173,3 +173,13 @@ otherwise a neighbour. A submission that arrived early was at first refused as s
 At a rotation of 30, a 600 s link whose address changes with every exchange got no gradient applied. Each of its updates spans two or three
 blocks, a padded request brings one part, and the second round trip made the policy stale. It now asks at once for the update to each expected
 rotation and from the last one to the head. That restores over 80% of its slots, for 60 KB an hour at windows of 8 rounds.
+
+## One building type on all the slow links
+
+`scenarios/murrow.toml` for two hours with no attack, seed 5. The type has delays of 200 to 600 s and all others at most 200 s. The figures
+are its gain over the thermostat, as a share of that on ordinary links. No extra slots or weights were needed, and an adversary could have claimed either.
+
+| Type | Lag limit 60, with 0.65 of the usual rows | Lag limit 20, with 0.2 of them |
+|---|---|---|
+| `modern_house` | 0.991 | 0.979 |
+| `small_office` | 0.992 | 0.972 |

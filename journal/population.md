@@ -42,7 +42,8 @@ Three faults of the first version were found by attacking it:
   Now one low window lowers nothing.
 - In a pause, the pending rows of agents that had since left accumulated, so 36% of the fleet counted as over 40%. 97 of 493 versions
   then exceeded the bound. Only decided rows now permit a fall.
-- After a cut-off over five hours, the adversaries committed alone. A fleet of remaining agents that they alone could supply now pauses.
+- After a cut-off over five hours, the adversaries committed alone. A fleet of remaining agents that they alone could supply now pauses,
+  which cut the versions over the bound from 348 of 956 to 139 of 747.
 
 ## Adversaries that stay online
 
@@ -60,11 +61,12 @@ The cost falls on honest fleets with many devices that are always online. With 6
 
 ## Results
 
-`experiments/fleet_cycles.py`, one run per cell on seed 0, before the last two fixes. docs/architecture.md has later runs.
+`experiments/fleet_cycles.py`, one run per cell on seed 0, before the last two fixes. The cut-offs of 70% and more in
+docs/architecture.md were run after the fix that each prompted.
 
 | Share of rounds that commit in 24 hours | 125 rows | 125, lag limit 20 | 250 rows | 250, lag limit 20 | 400 rows |
 |---|---|---|---|---|---|
-| `day` | 99.90% | 99.97% | 99.97% | 99.97% | ROWS400 |
+| `day` | 99.90% | 99.97% | 99.97% | 99.97% | 100% |
 | `day_all_intermittent` | | 99.90% | | 99.97% | |
 | `day_from_trough`, which loses its first 13 minutes | | | 99.10% | | |
 | `day_adversaries_stay`; versions over the bound | 99.93%; 0.6% | | 100%; 0.6% | | |
