@@ -13,11 +13,7 @@ from fleetgrad.estimation.advantages import (
     compute_discounted_sums,
     compute_return_residuals,
 )
-from fleetgrad.estimation.estimator import (
-    choose_exploration_scale,
-    compute_full_gradient,
-    estimate_full_gradients,
-)
+from fleetgrad.estimation.estimator import compute_full_gradient, estimate_full_gradients
 from fleetgrad.estimation.trajectories import Trajectories, collect_trajectories
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.weights import convert_to_tensors
@@ -147,22 +143,3 @@ def test_initial_weights_are_loaded_or_refused_with_the_cause(tmp_path, changes,
     basis = create_basis(config, TrackingTask())
     np.testing.assert_array_equal(basis.initial_parameters, source.initial_parameters)
     assert basis.spec.initial_weights_digest
-
-
-def test_lower_exploration_changes_the_episodes_and_keeps_the_scale_of_gradients():
-    task = TrackingTask()
-    basis = create_basis(PolicyConfig(hidden_sizes=(8,)), task)
-    assert [choose_exploration_scale(version) for version in (0, 14, 45, 10**6)] == [1, 1, 0.5, 0.5]
-
-    def estimate_rows(scale):
-        options = {"episode_count": 8, "discount": 1.0, "exploration_scale": scale}
-        rng = np.random.default_rng(0)
-        return np.array(
-            list(
-                estimate_full_gradients(basis.spec, basis.initial_parameters, task, range(50), rng, **options)
-            )
-        )
-
-    initial_rows, late_rows = estimate_rows(1), estimate_rows(0.5)
-    assert not np.allclose(late_rows, initial_rows, rtol=0.01)
-    assert np.linalg.norm(late_rows) == pytest.approx(np.linalg.norm(initial_rows), rel=0.25)

@@ -10,7 +10,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.task import EpisodeSource
-from fleetgrad.estimation.estimator import choose_exploration_scale, estimate_full_gradients
+from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.spec import PolicySpec
 
@@ -51,7 +51,6 @@ class TaskSource:
             np.random.default_rng(),
             episode_count=self.episode_count,
             discount=self.discount,
-            exploration_scale=choose_exploration_scale(request.policy.version),
         )
         return Gradient(request.policy, values)
 

@@ -1,7 +1,5 @@
 """A controller's policy-gradient estimate. Runs on controllers, so it imports only NumPy."""
 
-import math
-from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple, NotRequired, TypedDict, Unpack, cast
@@ -43,12 +41,6 @@ from fleetgrad.policy.spec import PolicySpec
 
 _MAX_BATCH_ACTIVATIONS = 6_000_000
 """Bounds the float32 activations that one batch of episodes keeps for the backward pass."""
-_EXPLORATION_DECAY_VERSIONS = (15, 45)
-
-
-def choose_exploration_scale(version: int) -> float:
-    """Halve the exploration variance twice, so that training optimizes a policy near the deployed one."""
-    return math.sqrt(0.5 ** bisect_right(_EXPLORATION_DECAY_VERSIONS, version))
 
 
 class EstimatorOptions(TypedDict):
@@ -58,7 +50,6 @@ class EstimatorOptions(TypedDict):
     discount: float | None
     population: NotRequired[Population]
     action_std: NotRequired[float | None]
-    exploration_scale: NotRequired[float]
 
 
 def compute_full_gradient(
@@ -151,17 +142,15 @@ def estimate_gradients(
     discount: float | None,
     population: Population = "fleet",
     action_std: float | None = None,
-    exploration_scale: float = 1.0,
 ) -> Iterator[MemberGradient]:
     """Yield each member's gradient of its mean episode return, from its own episodes only.
 
     The estimate is pathwise if the task has derivatives. Otherwise it is the score function, with `discount`
     and a baseline from episodes that share a seed. Episodes and exploration noise depend only on `rng`.
-    `action_std` replaces that of `spec`; it may be 0 for a pathwise estimate. `exploration_scale` multiplies
-    the noise of a score-function estimate, whose covariance stays that of a scale of 1.
+    `action_std` replaces that of `spec`; it may be 0 for a pathwise estimate.
     """
     task = get_training_task(task)
-    action_std = spec.action_std if action_std is None else action_std
+    exploring_spec = spec if action_std is None else replace(spec, action_std=action_std)
     activations_per_member = episode_count * task.horizon * sum(size for _, size in spec.layer_shapes)
     batch_size = max(1, _MAX_BATCH_ACTIVATIONS // activations_per_member)
     all_parameters = list_member_parameters(parameters, len(member_indexes))
@@ -169,8 +158,6 @@ def estimate_gradients(
         members = np.asarray(member_indexes[start : start + batch_size], np.int64)
         member_parameters = all_parameters[start : start + batch_size]
         batch, is_differentiable = _start_episodes(task, population, members, episode_count, rng)
-        scale = 1.0 if is_differentiable or spec.action_kind == "discrete" else exploration_scale
-        exploring_spec = replace(spec, action_std=scale * action_std)
         trajectories = run_episodes(exploring_spec, member_parameters, batch, task.horizon, rng)
         member_terms = (
             iterate_pathwise_terms(spec, member_parameters, trajectories, cast(DifferentiableEpisodes, batch))
@@ -182,7 +169,7 @@ def estimate_gradients(
             weights /= float(np.linalg.norm(weights)) or 1.0  # the per-agent normalization
             yield MemberGradient(
                 episodes.list_active_activations()[:-1],
-                _sum_weighted_deltas((scale * weights).astype(np.float32), terms.deltas),
+                _sum_weighted_deltas(weights.astype(np.float32), terms.deltas),
                 episodes.rewards.sum(axis=1),
             )
 

@@ -19,7 +19,7 @@ from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task, get_training_task
 from fleetgrad.errors import InputError
-from fleetgrad.estimation.estimator import choose_exploration_scale, estimate_block_gradients
+from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis, resolve_job
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.basis import BlockBasis
@@ -138,10 +138,7 @@ class Trainer:
         self, jobs: Sequence[GradientJob], policies: Sequence[Coefficients], rng: np.random.Generator
     ) -> None:
         """Fill in each job from its own building. All jobs on the same task run in lockstep."""
-        is_scale_used = self.task.action_kind == "continuous" and not getattr(
-            self.task, "has_derivatives", False
-        )
-        groups: defaultdict[tuple[int, float], list[tuple[GradientJob, Task, FloatArray]]] = defaultdict(list)
+        groups: defaultdict[int, list[tuple[GradientJob, Task, FloatArray]]] = defaultdict(list)
         for job, coefficients in zip(jobs, policies, strict=True):
             task, parameters = self.task, self._get_parameters(coefficients)
             if (attack_index := self._get_attack_index(job.member_index)) is not None:
@@ -149,9 +146,8 @@ class Trainer:
                 parameters = self._attacks[attack_index].alter_parameters(
                     self.basis, parameters, job.base_version
                 )
-            scale = choose_exploration_scale(job.base_version) if is_scale_used else 1.0
-            groups[id(task), scale].append((job, task, parameters))
-        for (_, scale), entries in groups.items():
+            groups[id(task)].append((job, task, parameters))
+        for entries in groups.values():
             group, tasks, member_parameters = zip(*entries, strict=True)
             gradients = estimate_block_gradients(
                 self._exploring_basis or self.basis,
@@ -162,7 +158,6 @@ class Trainer:
                 rng,
                 episode_count=self.scenario.learning.episodes_per_gradient,
                 discount=self.scenario.learning.discount,
-                exploration_scale=scale,
             )
             for job, block_gradients in zip(group, gradients, strict=True):
                 job.gradients = dict(zip(job.block_indexes, block_gradients, strict=True))

@@ -11,7 +11,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.task import Population, Task
-from fleetgrad.estimation.estimator import choose_exploration_scale, estimate_block_gradients
+from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.simulation.links import DelaySampler, sample_no_delay
@@ -61,7 +61,6 @@ class AttackContext:
             self.rng,
             episode_count=episode_count or config.episodes_per_gradient,
             discount=config.discount,
-            exploration_scale=choose_exploration_scale(self.step.parent_version),
             population=population,
         )
         return np.concatenate(gradients)
