@@ -29,7 +29,7 @@ def test_block_count_follows_the_network(settings, expected_count):
         ({}, 4),
         ({"learning.episodes_per_gradient": 9}, 9),
         ({"environment.name": "Pendulum-v1"}, 64),
-        ({"environment.name": "CartPole-v1"}, 32),
+        ({"environment.name": "CartPole-v1", "environment.horizon": 1000}, 32),
         ({"environment.name": "CartPole-v1", "environment.horizon": 10_000}, 8),
     ],
 )

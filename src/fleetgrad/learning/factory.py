@@ -21,8 +21,8 @@ _MAX_AUTOMATIC_BLOCK_SIZE = 1024
 """The learner estimates and factors a matrix of this width in every round."""
 _PATHWISE_EPISODE_COUNT = 4
 _MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 8, 64
-_STEPS_PER_GRADIENT = 16_000
-"""A controller keeps the activations of all these steps: 57 MB for the default network."""
+_STEPS_PER_GRADIENT = 32_000
+"""A controller keeps the activations of all these steps: 115 MB for the default network."""
 
 JobType = TypeVar("JobType", bound=JobConfig)
 
