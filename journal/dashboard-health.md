@@ -17,6 +17,13 @@ After SIGSTOP of `fleetgrad dashboard` on a live cluster, Chromium showed "Stale
 clock instead, so it does not depend on the machine's speed. That needed Playwright: `--dump-dom` waits for pending requests, and can
 neither select text nor change the data between two polls.
 
+## Announcing an attack
+
+The filtered share was enough while the defence refused rows (19% under `alie`). Once it lowered weights instead, the same attack had 0%
+filtered, so the page and an alert also use `coalition_fraction`. On live clusters of `small.toml`, it was 0.15 to 0.28 in most steps under
+`alie`, and 0.09 to 0.18 in 3 of 27 honest steps, so the page averages it over at least ten steps. A hostile majority (80% `negated_reward`)
+raised neither figure past its limit, and the page showed only "Below thermostat".
+
 ## The order of labels
 
 The raw share put small groups first by chance, and counted late submissions as suspicious. The order is now the Wilson lower bound of

@@ -164,7 +164,8 @@ def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_gre
     ("changes", "expected_label"),
     [
         ({"round_overdue_seconds": 6.0}, "Stalled"),
-        ({"rounds": [replace(HEALTHY.rounds[0], coalition_fraction=0.1)]}, "Attack or fault"),
+        ({"rounds": [replace(HEALTHY.rounds[0], coalition_fraction=0.1)] * 10}, "Attack or fault"),
+        ({"rounds": [replace(HEALTHY.rounds[0], coalition_fraction=0.2)]}, "Training"),
         ({"thermostat_return": -3.0}, "Below thermostat"),
         ({"events": [replace(ROLLBACK, is_automatic=True)]}, "Automatic rollback"),
         ({"events": [replace(ROLLBACK, is_automatic=True, unix_time=5000.0)]}, "Training"),

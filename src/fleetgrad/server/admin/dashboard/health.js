@@ -6,6 +6,8 @@ const MAX_REFUSED_SHARE = 0.1;
 const MAX_COALITION_SHARE = 0.05;
 const MAX_SUSPECT_SHARE = 0.02;
 const CURRENT_ROUND_COUNT = 20;
+/** An honest fleet shows a coalition in a single step now and then. */
+const MIN_STEP_COUNT = 10;
 const ROLLBACK_NOTICE_SECONDS = 3600;
 const STANDARD_ERROR_COUNT = 3;
 
@@ -36,7 +38,7 @@ function describeAttack(status, rounds, suspects) {
   const suspectCount = suspects?.suspect_count ?? 0;
   const hasManySuspects = suspectCount > MAX_SUSPECT_SHARE * (status.enrolled_count - status.revoked_count);
   const steps = rounds.filter((round) => round.version);
-  const coalitionShare = sumValues(steps.map((round) => round.coalition_fraction)) / (steps.length || 1);
+  const coalitionShare = sumValues(steps.map((round) => round.coalition_fraction)) / Math.max(steps.length, MIN_STEP_COUNT);
   const sentences = [
     filteredShare > MAX_REFUSED_SHARE && `The filter refused ${formatPercent(filteredShare)} of recent submissions.`,
     coalitionShare > MAX_COALITION_SHARE && `${formatPercent(coalitionShare)} of recent submissions lost their weight as a coalition.`,
