@@ -60,4 +60,6 @@ def run_aggregate_benchmark(
 def _aggregate_round(fleet: SyntheticRound, rng: np.random.Generator) -> FloatArray:
     """A synthetic round has no earlier versions and no simulator, and its rows have norms near one."""
     scales = 1 / np.maximum(compute_row_norms(fleet.rows), 1)
-    return aggregate_rows(fleet.rows, scales, Evidence(fleet.rows[:0], fleet.rows[:0]), rng).direction
+    return aggregate_rows(
+        fleet.rows, scales, Evidence(fleet.rows[:0], np.zeros_like(fleet.rows[:1])), rng
+    ).direction

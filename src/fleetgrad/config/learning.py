@@ -57,7 +57,7 @@ class LearningConfig(Section, frozen=True):
     """The length of the first steps in the Fisher metric, per unit of the aggregate."""
     step_decay_versions: Annotated[float, Meta(gt=0)] = 35.0
     """Step n is divided by 1 + n / step_decay_versions."""
-    min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.07
+    min_step_fraction: Annotated[float, Meta(gt=0, le=1)] = 0.02
     """The decay stops at this fraction of step_size, so that the policy can follow a changing fleet."""
     damping: Annotated[float, Meta(ge=1e-3, le=100)] = 0.03
     """Added to the Fisher matrix, as a fraction of its mean eigenvalue."""

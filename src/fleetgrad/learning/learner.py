@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray, compute_row_norms
+from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
@@ -30,8 +30,6 @@ _MAX_ZERO_SCORE = 1e-6
 """An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
-_BASE_QUANTILES = (0.3, 0.45, 0.55, 0.7)
-"""Adversaries cannot move these quantiles of the declared base versions out of the honest range."""
 
 
 class NaturalGradientLearner:
@@ -89,10 +87,10 @@ class NaturalGradientLearner:
         aggregate = aggregate_rows(rows, scales, evidence, rng)
         decay = 1 / (1 + state.step_index / config.step_decay_versions)
         step_size = config.step_size * max(decay, config.min_step_fraction)
-        step_size /= 1 + _MIN_CURVATURE * step_size * float(
-            context.parent_version - np.median(batch.base_versions)
-        )
-        base_parameters = _average_base_parameters(reference, batch.base_versions)
+        # Adversaries cannot move the median of the declared versions out of the honest range.
+        base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
+        step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)
+        base_parameters = reference.get_parameters(base_version)
         distance = self._choose_distance(reference, aggregate, base_parameters, step_size)
         values = metric.unwhiten_step(distance * aggregate.direction)
         delta, divergence = limit_step(config, reference, base_parameters, values, rng)
@@ -156,11 +154,3 @@ def _create_rollback(reference: Reference, context: StepContext, result: StepRes
             state._replace(resume_round=context.round_index + ROLLBACK_PAUSE_ROUNDS)
         ),
     )
-
-
-def _average_base_parameters(reference: Reference, base_versions: IntArray) -> FloatArray:
-    """Return the policy at which, to first order, the round's mean gradient was taken."""
-    versions = np.quantile(base_versions, _BASE_QUANTILES, method="nearest").tolist()
-    changes = [reference.get_parameters(version) - reference.parameters for version in versions]
-    parameters: FloatArray = reference.parameters + np.mean(changes, axis=0)
-    return parameters

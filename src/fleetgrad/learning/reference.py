@@ -7,7 +7,6 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.defence.monitor import check_version
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.optimizer.metric import create_metric
-from fleetgrad.learning.optimizer.state import decode_optimizer_state
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import backpropagate, compute_outputs, split_layers
@@ -32,11 +31,7 @@ class Reference:
         self.context, self.basis, self._simulator = context, simulator.basis, simulator
         spec, version = self.basis.spec, context.parent_version
         rng = np.random.default_rng([seed, version])
-        self.state, self.simulator_fall = check_version(
-            decode_optimizer_state(context.optimizer_state, version),
-            version,
-            lambda other: simulator.get_returns(context.history.get_coefficients(other)),
-        )
+        self.state, self.simulator_fall = check_version(simulator, context)
         self.parameters = self.get_parameters(version)
 
         self._head = create_head(spec)

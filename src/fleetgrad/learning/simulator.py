@@ -16,7 +16,7 @@ from fleetgrad.policy.network import compute_activations, split_layers
 _STATE_COUNT = 2048
 _STEP_COUNT = 3072
 """Of the episodes behind one set of gradients or returns."""
-_PERTURBATION_PERIOD = 8
+_PERTURBATION_PERIOD = 4
 """One state in this many gets unit noise, so that the metric covers states which the simulator lacks."""
 _MIN_EPISODE_COUNT = 8
 _MAX_EPISODE_COUNT = 128

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.learning.defence.coalition import compute_coalition_weights, find_coalition
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.learning.defence.coalition import find_coalitions
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.pushes import compute_push_weights
 
@@ -57,11 +57,16 @@ def aggregate_rows(
         push_weights[indexes] = compute_push_weights(
             pushes[indexes], evidence.simulator_rows @ evidence.displacements.T
         )
-        test, sample_scores = find_coalition(covariance, pushes[sample])
-        scores = rows @ test * scales - center @ test
-        scores[sample] = sample_scores
-        simulator_scores = (evidence.simulator_rows - center) @ test
-        coalition_weights[indexes] = compute_coalition_weights(scores[indexes], simulator_scores)
+        for coalition in find_coalitions(covariance, pushes[sample]):
+            scores = rows @ coalition.test * scales - center @ coalition.test
+            scores[sample] = coalition.scores
+            is_member = (scores > coalition.threshold) & (scales > 0)
+            simulator_scores = (evidence.simulator_rows - center) @ coalition.test
+            weight = coalition.compute_weight(
+                float(np.mean(simulator_scores > coalition.threshold)),
+                _compute_support(rows, scales, is_member),
+            )
+            coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
         if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
             del covariance  # it holds a copy of the sample
             _, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
@@ -80,3 +85,9 @@ def _estimate_covariance(
     deviations -= center
     deviations *= weights[sample, None]
     return center, Covariance(deviations)
+
+
+def _compute_support(rows: FloatArray, scales: FloatArray, is_member: BoolArray) -> float:
+    """Return the mean of the other rows along the mean of the members."""
+    member_sum, other_sum = np.array([is_member, ~is_member]) * scales @ rows
+    return float(other_sum @ member_sum / max(np.sum(~is_member) * np.linalg.norm(member_sum), 1e-30))

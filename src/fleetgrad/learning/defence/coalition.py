@@ -1,50 +1,66 @@
-"""Finds a fifth of the rows that a gap separates from the rest, and lowers its weight."""
+"""Finds a group of rows that a gap separates from the rest, and lowers its weight."""
+
+from typing import NamedTuple
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.covariance import Covariance
 
-_COALITION_FRACTION = 0.2
-_GAP_QUANTILES = (0.72, 0.86)
-"""A coalition of 14% to 28% of the rows leaves a gap between these quantiles."""
-_MIN_GAP = 0.22
-"""Plus one over the square root of the row count. A perfectly separated coalition has a gap of one."""
-_WEIGHT_EXPONENT = 12
+COALITION_FRACTIONS = (0.2, 0.1)
+"""The search for one fraction finds groups of 0.7 to 1.4 times that size."""
+_MIN_GAP = 0.15
+"""Plus one over the square root of the row count. A perfectly separated group has a gap of one."""
+_GAP_EXPONENT = 12
+_UNOPPOSED_WEIGHT = 0.3
+_MAX_OPPOSITION = 0.06
 _START_AXIS_COUNT = 16
 _ITERATIONS = 8
 
 
-def find_coalition(covariance: Covariance, start_scores: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return the linear test with the widest gap, and its scores for the rows of `covariance`.
+class Coalition(NamedTuple):
+    """The rows whose deviation from the mean has a product with `test` above `threshold`."""
 
-    From each start, the top rows are labelled as the coalition, and a ridge regression of the labels gives
-    the next scores. A row's score is its leave-one-out prediction: with fewer rows than columns, the fitted
+    test: FloatArray
+    threshold: float
+    scores: FloatArray
+    """Those products for the rows that `test` was fitted to, each without its own part of `test`."""
+    gap_ratio: float
+    fraction: float
+
+    def compute_weight(self, simulator_fraction: float, support: float) -> float:
+        """Return the weight of each member.
+
+        Honest agents that the policy hurts also form such a group. So it keeps the share of the simulator's
+        members that resemble it, `simulator_fraction`. If the simulator lacks them, it keeps a weight that
+        falls to zero as the other rows oppose it. `support` is their mean along the group's mean.
+        """
+        unopposed_weight = _UNOPPOSED_WEIGHT * max(1 + support / _MAX_OPPOSITION, 0)
+        return min(self.gap_ratio**-_GAP_EXPONENT + simulator_fraction / self.fraction + unopposed_weight, 1)
+
+
+def find_coalitions(covariance: Covariance, start_scores: FloatArray) -> list[Coalition]:
+    """Return for each of COALITION_FRACTIONS the group with the widest gap, if that exceeds the minimum.
+
+    From each start, the top rows are labelled as the group, and a ridge regression of the labels gives the
+    next scores. A row's score is its leave-one-out prediction: with fewer rows than columns, the fitted
     values would separate any set of rows.
     """
     hat_matrix = covariance.compute_hat_matrix()
     leverages = hat_matrix.diagonal()
     predictor = (hat_matrix - np.diag(leverages)) / (1 - leverages)[:, None]
-    scores = np.hstack([covariance.row_axes[:, -_START_AXIS_COUNT:], start_scores])
-    scores = np.hstack([scores, -scores])
-    boundary = int((1 - _COALITION_FRACTION) * len(scores))
-    for _ in range(_ITERATIONS):
-        labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(
-            _COALITION_FRACTION
-        )
-        scores = predictor @ labels
-    best = np.diff(np.quantile(scores, _GAP_QUANTILES, axis=0), axis=0).argmax()
-    return covariance.regress_labels(labels[:, best]), scores[:, best]
-
-
-def compute_coalition_weights(scores: FloatArray, simulator_scores: FloatArray) -> FloatArray:
-    """Return a weight per row: one below the gap, and less above it if the gap is wide.
-
-    The group keeps at least the share that the simulator's members have above the gap, so agents that the
-    policy hurts are not taken for a coalition if it also hurts the simulator's.
-    """
-    lower, upper = np.quantile(scores, _GAP_QUANTILES)
-    middle = (lower + upper) / 2
-    weight = max((upper - lower) / (_MIN_GAP + len(scores) ** -0.5), 1) ** -_WEIGHT_EXPONENT
-    weight += np.sum(simulator_scores > middle) / max(len(simulator_scores), 1) / _COALITION_FRACTION
-    return np.where(scores > middle, min(weight, 1), 1).astype(np.float32)
+    starts = np.hstack([covariance.row_axes[:, -_START_AXIS_COUNT:], start_scores])
+    coalitions = []
+    for fraction in COALITION_FRACTIONS:
+        scores, boundary = np.hstack([starts, -starts]), int((1 - fraction) * len(starts))
+        for _ in range(_ITERATIONS):
+            labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(fraction)
+            scores = predictor @ labels
+        edges = np.quantile(scores, [1 - 1.4 * fraction, 1 - 0.7 * fraction], axis=0)
+        best = (edges[1] - edges[0]).argmax()
+        lower, upper = edges[:, best].tolist()
+        gap_ratio = (upper - lower) / (_MIN_GAP + len(starts) ** -0.5)
+        if gap_ratio > 1:
+            test = covariance.regress_labels(labels[:, best])
+            coalitions.append(Coalition(test, (lower + upper) / 2, scores[:, best], gap_ratio, fraction))
+    return coalitions
