@@ -108,10 +108,18 @@ def run_schedule(python, name, schedule):
         return house.compute_test_metrics()
 
 
+def run_agent(identity, directory, basis, controller):
+    """Submit gradients for a day's rounds, and return the latest policy."""
+    options = {"byte_budget": BYTE_BUDGET, "compute_seconds": 0.5}
+    with AgentRuntime(identity, directory / identity.name, basis, controller, **options) as runtime:
+        time.sleep(ROUNDS_PER_DAY * JOB.coordinator.round_seconds)
+        return runtime.policy
+
+
 def train_policy(houses, directory):
-    """Run the training days. Return the controllers and the last policy."""
-    with LocalCluster(directory / "cluster", JOB) as cluster, contextlib.ExitStack() as stack:
-        fleet, controllers = SmallFleet(cluster.layout.directory, directory), []
+    """Alternate between the houses and their agents. Return the controllers and the last policy."""
+    with LocalCluster(directory / "cluster", JOB) as cluster:
+        fleet, controllers, agents, policy = SmallFleet(cluster.layout.directory, directory), [], [], None
         fleet.client.set_rollout(1.0)
         for name, house in zip(HOUSES, houses, strict=True):
             identities = [fleet.enrol_identity(f"{name}-{index}") for index in range(DEVICES_PER_HOUSE)]
@@ -119,18 +127,15 @@ def train_policy(houses, directory):
             controllers.append(
                 BuildingController(basis, house.nameplate, directory / name, min_setpoint=19, max_setpoint=29)
             )
-            for identity in identities:
-                options = {"byte_budget": BYTE_BUDGET, "compute_seconds": 0.5}
-                runtime = AgentRuntime(identity, directory / identity.name, basis, controllers[-1], **options)
-                stack.enter_context(runtime)
+            agents += [(identity, directory, basis, controllers[-1]) for identity in identities]
         for day in range(TRAINING_DAY_COUNT):
-            end_time = time.monotonic() + ROUNDS_PER_DAY * JOB.coordinator.round_seconds
             for house, controller in zip(houses, controllers, strict=True):
-                house.run_day(controller, runtime.policy)
-            time.sleep(max(end_time - time.monotonic(), 0))
+                house.run_day(controller, policy)
+            with ThreadPoolExecutor(len(agents)) as pool:
+                policy, *_ = pool.map(lambda agent: run_agent(*agent), agents)
             states = [(controller.fault.name, controller.acting_version) for controller in controllers]
-            print(f"{day=} version={runtime.policy.version} (fault, acting)={states}", file=sys.stderr)
-        return controllers, runtime.policy
+            print(f"{day=} version={policy and policy.version} (fault, acting)={states}", file=sys.stderr)
+        return controllers, policy
 
 
 def run_baselines(python, name, controller):
