@@ -57,8 +57,8 @@ def _record_schedule(
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return the observation, action and weight of each hour of new days under `schedule`."""
     member_indexes, episode_seeds = rng.integers(2**31, size=(2, _DAYS_PER_STEP))
-    problem = task.create_problem("fleet", member_indexes, episode_seeds)
     episodes = task.start_episodes("fleet", member_indexes, episode_seeds)
+    problem = episodes.problem
     actions, observations = plan_schedule_actions(schedule, problem.days), []
     for hour_actions in actions + _ACTION_NOISE * rng.standard_normal(actions.shape):
         observations.append(episodes.get_observations())
