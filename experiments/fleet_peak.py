@@ -143,9 +143,11 @@ def plot_trade_off(runs, results, path):
             axes.plot(*zip(*points, strict=True), "o-", label=f"peak_charge = {charge}")
         axes.axhline(goal, color="0.5", linestyle="--", label="goals")
         axes.axvline(-50, color="0.5", linestyle="--")
-        axes.set(title=f"{title}, % change from the thermostat", xlabel="Event load, % change")
+        axes.set(title=f"{title}, % change", xlabel="Event load, % change")
     figure.axes[0].legend(frameon=False)
-    figure.suptitle("Along each line, from right to left: event_charge = 0, 0.3, 0.75 and 1.5")
+    figure.suptitle(
+        "Changes from the best thermostat. From right to left: event_charge = 0, 0.4, 1.25 and 2.5"
+    )
     figure.savefig(path, dpi=100)
 
 
@@ -158,17 +160,17 @@ def main():
     if arguments.study == "designs":
         designs = [
             (ThresholdCharge, 0),
-            (ThresholdCharge, 5),
-            (QuadraticCharge, 0.25),
-            (QuadraticCharge, 1),
+            (ThresholdCharge, 12),
+            (QuadraticCharge, 0.5),
+            (QuadraticCharge, 2),
             (CongestionPrice, 0),
         ]
         runs = [(design, {"peak_charge": charge}, seed) for design, charge in designs for seed in (1, 2, 3)]
     else:
         runs = [
             (ThresholdCharge, {"peak_charge": peak_charge, "event_charge": event_charge}, 1)
-            for peak_charge in (0, 1, 5)
-            for event_charge in (0, 0.3, 0.75, 1.5)
+            for peak_charge in (0, 2, 12)
+            for event_charge in (0, 0.4, 1.25, 2.5)
         ]
     with ProcessPoolExecutor(arguments.workers) as pool:
         results = list(pool.map(measure_changes, runs))

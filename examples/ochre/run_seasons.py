@@ -120,13 +120,19 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("python", help="the interpreter of OCHRE's virtual environment")
     parser.add_argument("weights", type=Path)
+    parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
-    with ProcessPoolExecutor(4) as pool:
-        for season, first_day in FIRST_DAYS.items():
-            for name in HOUSES[1:]:  # the first has a gas furnace
-                controls = ("policy", "schedule", *FIXED_ACTIONS)
-                futures = {key: pool.submit(run_house, arguments, name, first_day, key) for key in controls}
-                print_results(f"{name}, {season}", {key: future.result() for key, future in futures.items()})
+    controls = ("policy", "schedule", *FIXED_ACTIONS)
+    with ProcessPoolExecutor(arguments.workers) as pool:
+        cases = {
+            f"{name}, {season}": {
+                key: pool.submit(run_house, arguments, name, first_day, key) for key in controls
+            }
+            for season, first_day in FIRST_DAYS.items()
+            for name in HOUSES[1:]  # the first has a gas furnace
+        }
+        for label, futures in cases.items():
+            print_results(label, {key: future.result() for key, future in futures.items()})
 
 
 if __name__ == "__main__":
