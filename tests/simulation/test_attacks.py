@@ -1,4 +1,5 @@
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext
+from fleetgrad.learning.optimizer.state import OptimizerState, encode_optimizer_state
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.network import compute_outputs
 from fleetgrad.simulation.attacks.adaptive import Adaptive, predict_delta
@@ -165,6 +167,29 @@ def test_chosen_episodes_are_real_gradients_that_favour_the_goal(context):
     view = FleetObserver().observe_round(context)
     assert cdist(rows, context.honest.gradients).min(axis=1).max() == 0
     assert ((rows - view.honest_mean) @ view.compute_probe(view.get_direction("reverse"))).mean() > 0.8
+
+
+def test_subgroup_stays_within_its_fraction_of_the_round(context):
+    rows = craft_rows("subgroup", context, goal="reverse", evades_push_weights=False).gradients
+    view = FleetObserver().observe_round(context)
+    magnitudes = (rows - view.honest_mean) @ view.compute_probe(view.get_direction("reverse"))
+    assert magnitudes == pytest.approx([8] * 15 + [1] * 9, abs=0.02)
+
+
+def test_subgroup_evades_the_push_weights(context):
+    size = context.basis.spec.block_size
+    moved = Coefficients(size).add_deltas({0: np.random.default_rng(0).integers(-3, 4, size)})
+    history = Mock(get_coefficients=lambda version: moved if version == 1 else Coefficients(size))
+    step = StepContext(1, 0, history, encode_optimizer_state(OptimizerState(1, 0, 0, 0)))
+    context = replace(context, step=step)
+
+    def get_mean_weight(evades):
+        rows = craft_rows("subgroup", context, goal="outward", evades_push_weights=evades).gradients
+        rows = np.concatenate([rows, context.honest.gradients], dtype=np.float32)
+        batch = GradientBatch(rows, np.ones(len(rows), int), np.arange(len(rows)), ADVERSARY_COUNT)
+        return context.get_learner().compute_step(step, batch).diagnostics["mean_weight"]
+
+    assert get_mean_weight(True) > get_mean_weight(False) + 0.03
 
 
 def test_cancel_magnitude_shifts_the_rows_against_the_round_mean(context):

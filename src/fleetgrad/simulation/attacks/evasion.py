@@ -1,0 +1,49 @@
+"""Changes crafted rows just enough that the default defence gives them a full push weight."""
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.simulator import Simulator
+from fleetgrad.simulation.attacks.interface import AttackContext
+
+_LIMIT_FRACTION = 0.97
+"""Leaves room for the encoding's noise."""
+_ITERATIONS = 12
+
+
+class PushEvasion:
+    """Rebuilds the learner's reference from the committed versions, as any agent could."""
+
+    def __init__(self) -> None:
+        self._simulator: Simulator | None = None
+        self._reference: Reference | None = None
+
+    def _get_reference(self, context: AttackContext) -> Reference:
+        config = context.scenario.learning
+        self._simulator = self._simulator or Simulator(config, context.basis, context.task)
+        if self._reference is None or self._reference.context.parent_version != context.step.parent_version:
+            self._reference = Reference(config, self._simulator, context.step, context.scenario.seed)
+        return self._reference
+
+    def limit_pushes(self, context: AttackContext, gradients: FloatArray) -> FloatArray:
+        """Clip `gradients`, then project them below the full-weight limit of each displacement in turn."""
+        if context.scenario.learning.algorithm != "default":
+            return gradients
+        reference = self._get_reference(context)
+        metric = reference.metric
+        axes = reference.displacements / (compute_row_norms(reference.displacements)[:, None] + 1e-20)
+        probes = metric.unwhiten_step(axes)
+        directions = probes @ metric.fisher + metric.ridge * probes
+        rows = np.concatenate([gradients, context.honest.gradients], dtype=np.float32)
+        rows *= metric.compute_clipping_scales(metric.whiten_gradients(rows))[:, None]
+        own_rows = rows[: len(gradients)]
+        simulator_pushes = np.quantile(reference.simulator_rows @ axes.T, 0.75, axis=0)
+        for _ in range(_ITERATIONS):
+            pushes = rows @ probes.T
+            medians = np.median(pushes, axis=0)
+            margins = np.maximum(np.median(np.abs(pushes - medians), axis=0), simulator_pushes - medians)
+            limits = medians + _LIMIT_FRACTION * margins
+            for probe, direction, limit in zip(probes, directions, limits, strict=True):
+                own_rows -= np.maximum(own_rows @ probe - limit, 0)[:, None] * direction
+        return own_rows * metric.expected_norm
