@@ -74,7 +74,8 @@ class NaturalGradientLearner:
                 and context.parent_version >= state.safe_version + RECOVERY_VERSIONS
             ):
                 return _create_rollback(reference, context, result)
-            if is_simulator_contradicted(rows, scales, reference.simulator_rows):
+            is_best = state.best_version == context.parent_version  # a fall that has begun is never excused
+            if is_best and is_simulator_contradicted(rows, scales, reference.simulator_rows):
                 version = context.parent_version + 1
                 state = state._replace(best_version=version, safe_version=version)
             evidence = Evidence(reference.displacements, reference.simulator_rows)
