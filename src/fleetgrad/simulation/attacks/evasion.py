@@ -3,6 +3,7 @@
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.learning.defence.pushes import compute_push_limits
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.simulation.attacks.interface import AttackContext
@@ -38,11 +39,8 @@ class PushEvasion:
         rows = np.concatenate([gradients, context.honest.gradients], dtype=np.float32)
         rows *= metric.compute_clipping_scales(metric.whiten_gradients(rows))[:, None]
         own_rows = rows[: len(gradients)]
-        simulator_pushes = np.quantile(reference.simulator_rows @ axes.T, 0.75, axis=0)
         for _ in range(_ITERATIONS):
-            pushes = rows @ probes.T
-            medians = np.median(pushes, axis=0)
-            margins = np.maximum(np.median(np.abs(pushes - medians), axis=0), simulator_pushes - medians)
+            medians, margins = compute_push_limits(rows @ probes.T, reference.simulator_rows @ axes.T)
             limits = medians + _LIMIT_FRACTION * margins
             for probe, direction, limit in zip(probes, directions, limits, strict=True):
                 own_rows -= np.maximum(own_rows @ probe - limit, 0)[:, None] * direction
