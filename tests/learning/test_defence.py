@@ -39,6 +39,11 @@ def run_defence(rows, displacements=AXES[:0], simulator_rows=0 * AXES[:1]):
     return aggregate_rows(clip_rows(rows), np.ones(len(rows), np.float32), evidence, np.random.default_rng(0))
 
 
+def compute_shrinkage(rows, coalition_weights):
+    deviations = (rows - np.average(rows, axis=0, weights=coalition_weights)) * coalition_weights[:, None]
+    return RIDGE * np.linalg.inv(deviations.T @ deviations / len(rows) + RIDGE * AXES)
+
+
 @pytest.mark.parametrize("row_count", [60, 250, 5 * MAX_SAMPLE_COUNT])
 def test_separated_fifth_loses_its_weight_and_the_step_keeps_the_signal(row_count):
     rows, count = draw_rows(row_count), row_count // 5
@@ -93,9 +98,7 @@ def test_error_and_ascent_meet_the_theorem(attack, signal):
         rows[:count] = ATTACKS[attack](rows[:count], rows[count:])
         aggregate, rows = run_defence(rows, AXES[[0, 50, 70][: seed % 4]]), clip_rows(rows)
         coalition_weights, honest_mean = aggregate.coalition_weights, rows[count:].mean(axis=0)
-        center = np.average(rows, axis=0, weights=coalition_weights)
-        deviations = (rows - center) * coalition_weights[:, None]
-        shrinkage = RIDGE * np.linalg.inv(deviations.T @ deviations / row_count + RIDGE * AXES)
+        shrinkage = compute_shrinkage(rows, coalition_weights)
         np.testing.assert_allclose(aggregate.direction, shrinkage @ aggregate.mean, atol=1e-5)
 
         root = np.linalg.cholesky(shrinkage)
@@ -129,3 +132,21 @@ def test_worst_distribution_is_refused_at_nearly_the_stated_rate(probability):
 def test_benchmark_error_is_at_most_cafs():
     result = run_aggregate_benchmark(row_count=500, width=1024, thread_count=1)
     assert result["worst_error"] <= result["worst_caf_error"]
+
+
+@pytest.mark.parametrize("attack", ["identical", "small_shift"])
+def test_steps_on_a_quadratic_meet_the_rate_and_reach_its_optimum(attack):
+    """J = -|position|^2 / 2 has smoothness one, so `step_size` may be up to one."""
+    position, step_size, squared_norms, squared_errors = -0.4 * AXES[50], 0.5, [], []
+    for seed in range(40):
+        rows, gradient = draw_rows(250, seed, signal=0) - position, -position
+        rows[:50] = ATTACKS[attack](rows[:50], rows[50:])
+        aggregate = run_defence(rows)
+        shrinkage = compute_shrinkage(clip_rows(rows), aggregate.coalition_weights)
+        squared_norms.append(gradient @ shrinkage @ gradient)
+        squared_errors.append((aggregate.mean - gradient) @ shrinkage @ (aggregate.mean - gradient))
+        position = position + step_size * aggregate.direction
+        gain = (gradient @ gradient - position @ position) / 2
+        assert gain >= step_size * (squared_norms[-1] - squared_errors[-1]) / 2 - 1e-7
+    assert np.mean(squared_norms) <= np.mean(squared_errors) + 0.4**2 / (40 * step_size)
+    assert np.linalg.norm(position) < 0.1
