@@ -18,8 +18,8 @@ from fleetgrad.bench.soak_study.rounds import ENROLLED_COUNT, RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.genesis import create_genesis_entry
-from fleetgrad.server.cluster.addresses import plan_addresses
-from fleetgrad.server.cluster.creation import create_cluster
+from fleetgrad.deployment.addresses import plan_addresses
+from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.storage.archive import Archive
 
 DEVICE_COUNT = 1_000_000

@@ -24,12 +24,12 @@ import typer
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.coordinator.entries import Device
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.protocol.codec import decode_reply, encode_request
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key, read_request_nonce
 from fleetgrad.protocol.messages import EMPTY_COOKIE, MAX_DATAGRAM_SIZE, Fetch, RefusalReason, Reply, Request
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.connections import create_session
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.connections import create_session
 from fleetgrad.server.gateway.peer_api import CandidateQuery
 from fleetgrad.server.learner.candidates import MAX_WAIT_SECONDS, fetch_candidates
 

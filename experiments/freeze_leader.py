@@ -17,9 +17,9 @@ from pathlib import Path
 import psutil
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
-from fleetgrad.server.cluster.connections import create_etcd_client, create_local_etcd_client, create_session
-from fleetgrad.server.cluster.election import read_leader_name
+from fleetgrad.server.connections import create_etcd_client, create_local_etcd_client, create_session
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.learner.election import read_leader_name
 from fleetgrad.storage.etcd_client import EtcdError
 
 FREEZE_SECONDS = 5.0

@@ -12,8 +12,8 @@ from pathlib import Path
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.server.cluster.local import LocalCluster
-from fleetgrad.server.cluster.processes import create_parent_death_hook
+from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.storage.archive import Archive
 
 JOB = JobConfig(

@@ -38,6 +38,7 @@ from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.envs.buildings.baselines import (
     create_precooling_planner,
     plan_tuned_precooling,
@@ -47,7 +48,6 @@ from fleetgrad.envs.buildings.days import HOUR_COUNT
 from fleetgrad.envs.buildings.fitting import select_rows
 from fleetgrad.envs.buildings.problem import SETPOINT_RANGE
 from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.server.cluster.local import LocalCluster
 
 TRAINING_DAY_COUNT = 14
 FIRST_DAY = FIRST_TEST_DAY - timedelta(days=TRAINING_DAY_COUNT)

@@ -20,9 +20,9 @@ from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_con
 from fleetgrad.bench.controllers.relay import DelayRelay
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.protocol.messages import RefusalReason
-from fleetgrad.server.cluster.local import LocalCluster
 
 pytestmark = pytest.mark.cluster
 

@@ -6,6 +6,7 @@ from typer.testing import CliRunner
 
 from fleetgrad.cli.policy import application
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
@@ -13,7 +14,6 @@ from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.policy.basis import compute_parameter_digest
 from fleetgrad.reports.export import export_policy
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB, enrol_wire_device
 
 

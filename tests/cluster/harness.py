@@ -9,9 +9,9 @@ import time
 
 from fleetgrad.coordinator.entries import OperatorPause, decode_entry, hash_entry
 from fleetgrad.coordinator.state import apply_entry, create_entry
-from fleetgrad.server.cluster.connections import create_etcd_client, create_session, open_commit_log
-from fleetgrad.server.cluster.local import LocalCluster
-from fleetgrad.server.cluster.markers import MarkerStore
+from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.server.connections import create_etcd_client, create_session, open_commit_log
+from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 

@@ -13,7 +13,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment, Revocation
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError
 from fleetgrad.storage.archive_schema import AGENT_CHECKSUM
 

@@ -7,7 +7,7 @@ import time
 import aiohttp
 import pytest
 
-from fleetgrad.server.cluster.connections import fetch_document
+from fleetgrad.server.connections import fetch_document
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError
 
 TIMEOUT_SECONDS = 0.5

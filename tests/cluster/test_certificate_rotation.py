@@ -11,11 +11,12 @@ import pytest
 from cryptography import x509
 
 from fleetgrad.config.replica import ClusterLayout, load_replica_config
+from fleetgrad.deployment import credentials
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
+from fleetgrad.server import tls
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
-from fleetgrad.server.cluster import credentials, tls
-from fleetgrad.server.cluster.connections import create_session
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.connections import create_session
 from tests.server.harness import JOB, enrol_wire_device, run_command
 
 

@@ -16,13 +16,13 @@ from typer.testing import CliRunner
 
 from fleetgrad.cli.cluster import application
 from fleetgrad.config.replica import ClusterLayout, load_endpoints, load_replica_config
+from fleetgrad.deployment import addresses
+from fleetgrad.deployment.launcher import find_supervisor, list_config_paths
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster import addresses
-from fleetgrad.server.cluster.files import sync_replica_files
-from fleetgrad.server.cluster.launcher import find_supervisor, list_config_paths
-from fleetgrad.server.cluster.local import LocalCluster
-from fleetgrad.server.cluster.tls import CERTIFICATE_FILE, load_server_private_key
+from fleetgrad.server.files import sync_replica_files
+from fleetgrad.server.tls import CERTIFICATE_FILE, load_server_private_key
 from tests.cluster.harness import read_archive
 
 

@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 from fleetgrad.config.replica import load_administrator_config
+from fleetgrad.deployment.launcher import wait_for_exit
 from fleetgrad.errors import InputError
-from fleetgrad.server.cluster.connections import create_session, open_commit_log
-from fleetgrad.server.cluster.election import LearnerElection
-from fleetgrad.server.cluster.launcher import wait_for_exit
+from fleetgrad.server.connections import create_session, open_commit_log
+from fleetgrad.server.learner.election import LearnerElection
 from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, EtcdError, NoQuorumError, TrimmedError
 from fleetgrad.storage.etcd_wal import WalReader
 from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, wait_until

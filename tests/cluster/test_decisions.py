@@ -8,13 +8,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
-from fleetgrad.server.cluster.addresses import assign_addresses
-from fleetgrad.server.cluster.archiver_client import ArchiveStatus
-from fleetgrad.server.cluster.maintenance import compute_trim_index
-from fleetgrad.server.cluster.markers import Marker, MarkerStore, RaftProgress
-from fleetgrad.server.cluster.recovery import Action, decide_start
-from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole, ReplicaReport
-from fleetgrad.server.cluster.verification import classify_database
+from fleetgrad.deployment.addresses import assign_addresses
+from fleetgrad.server.archiver.client import ArchiveStatus
+from fleetgrad.server.archiver.maintenance import compute_trim_index
+from fleetgrad.server.supervisor.markers import Marker, MarkerStore, RaftProgress
+from fleetgrad.server.supervisor.recovery import Action, decide_start
+from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
+from fleetgrad.server.supervisor.verification import classify_database
 from fleetgrad.storage.etcd_wal import LogPosition
 
 ARCHIVE = ArchiveStatus(head_index=100, head_hash=b"hash", trim_index=50)

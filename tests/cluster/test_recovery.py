@@ -17,12 +17,12 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import load_replica_config
-from fleetgrad.server.cluster.connections import create_session
-from fleetgrad.server.cluster.creation import move_replica
-from fleetgrad.server.cluster.etcd_command import build_etcd_command
-from fleetgrad.server.cluster.launcher import get_log_path
-from fleetgrad.server.cluster.membership import format_peer_url
-from fleetgrad.server.cluster.reports import DatabaseState, EtcdRole
+from fleetgrad.deployment.creation import move_replica
+from fleetgrad.deployment.launcher import get_log_path
+from fleetgrad.server.connections import create_session
+from fleetgrad.server.supervisor.etcd_command import build_etcd_command
+from fleetgrad.server.supervisor.membership import format_peer_url
+from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 from fleetgrad.storage.etcd_binary import find_etcd_binary

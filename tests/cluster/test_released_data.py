@@ -19,10 +19,10 @@ import msgspec
 import pytest
 
 from fleetgrad.coordinator.entries import hash_entry
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.archive_checks import verify_archive
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage import archive_schema
 from fleetgrad.storage.archive import Archive
 from tests.coordinator.job_harness import write_scenario

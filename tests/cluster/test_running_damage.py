@@ -6,10 +6,10 @@ import sqlite3
 
 import pytest
 
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.protocol.messages import Query, Reply
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.archive_checks import verify_archive
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.archiver.verification import verify_archive
 from tests.server.harness import JOB, enrol_wire_device, run_command, wait_until
 
 

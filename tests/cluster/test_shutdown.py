@@ -7,7 +7,7 @@ import aiohttp
 import pytest
 from aiohttp import web
 
-from fleetgrad.server.cluster.connections import serve_routes
+from fleetgrad.server.connections import serve_routes
 from fleetgrad.storage.etcd_client import EtcdClient
 from tests.server.harness import await_condition, find_free_port
 

@@ -8,7 +8,7 @@ import signal
 
 import pytest
 
-from fleetgrad.server.cluster.reports import ReplicaState
+from fleetgrad.server.supervisor.reports import ReplicaState
 from fleetgrad.storage.commit_log import NoQuorumError
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, read_archive

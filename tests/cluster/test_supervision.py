@@ -5,10 +5,10 @@ import signal
 
 import pytest
 
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
-from fleetgrad.server.cluster.log_file import MAX_LOG_BYTES, ROTATED_LOG_COUNT, get_log_path, rotate_log
+from fleetgrad.server.supervisor.log_file import MAX_LOG_BYTES, ROTATED_LOG_COUNT, get_log_path, rotate_log
 from tests.cluster.harness import wait_until
 from tests.server.harness import JOB
 

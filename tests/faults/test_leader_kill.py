@@ -1,6 +1,6 @@
 import pytest
 
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.simulation.faults.live.testbed import create_load_scenario, open_testbed
 
 

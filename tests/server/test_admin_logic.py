@@ -16,12 +16,12 @@ from fleetgrad.coordinator.entries import (
     encode_entry,
 )
 from fleetgrad.coordinator.rollback import create_restore, create_rollback
+from fleetgrad.deployment.verification import verify_log
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, devices, writes
 from fleetgrad.server.admin.events import EventHistory
 from fleetgrad.server.admin.returns import MAX_POINT_COUNT, sample_versions
 from fleetgrad.server.admin.round_statistics import RoundStatistics
-from fleetgrad.server.admin.verification import verify_log
 from tests.coordinator.harness import OUTLIER_VALUE, Coordinator
 
 PRIME = 2**255 - 19

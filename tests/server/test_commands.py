@@ -14,13 +14,13 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.coordinator.entries import Device
+from fleetgrad.deployment.backup import ARCHIVE_FILE, VERIFICATION_FILE
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.protocol.messages import DeviceFault, DeviceSettings, Fetch, OutcomeCode
-from fleetgrad.server.admin.backup import ARCHIVE_FILE, VERIFICATION_FILE
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
-from fleetgrad.server.cluster.tls import load_server_private_key
+from fleetgrad.server.tls import load_server_private_key
 from fleetgrad.storage.archive import DamagedArchiveError
 from tests.server.harness import (
     JOB,

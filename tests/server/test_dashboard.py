@@ -18,11 +18,11 @@ from matplotlib.image import imread
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB
 
 ROOT = Path(__file__).parents[2]

@@ -3,7 +3,7 @@ import os
 import threading
 import time
 
-from fleetgrad.server.cluster import disk_probe
+from fleetgrad.server.supervisor import disk_probe
 from tests.server.harness import await_condition, run_in_background
 
 

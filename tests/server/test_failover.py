@@ -8,10 +8,10 @@ from threading import Event
 
 import pytest
 
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, RefusalReason
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB, enrol_wire_device, fetch_public_page, run_command, wait_until
 
 pytestmark = pytest.mark.cluster

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB, enrol_wire_device, wait_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.fault]

@@ -5,11 +5,11 @@ import pytest
 from safetensors import safe_open
 
 from fleetgrad import __version__
+from fleetgrad.deployment.creation import check_existing_cluster
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.creation import check_existing_cluster
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.coordinator.job_harness import TANK_JOB, create_file_job, write_scenario, write_tariff
 from tests.server.harness import enrol_wire_device, fetch_public_page, run_command, wait_until
 

@@ -10,13 +10,13 @@ import pytest
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.bench.scale import run_scale_benchmark
 from fleetgrad.coordinator.entries import Device
+from fleetgrad.deployment.enrolment import enrol_from_file, rotate_device_key
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server import admin_client
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.enrolment import enrol_from_file, rotate_device_key
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB, enrol_wire_device, run_command
 
 pytestmark = pytest.mark.cluster

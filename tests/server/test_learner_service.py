@@ -15,7 +15,7 @@ from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.protocol.messages import OutcomeCode
-from fleetgrad.server.cluster.connections import create_document_response
+from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH
 from fleetgrad.server.learner import candidates, service

@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import pytest
 
 from fleetgrad.config.replica import ClusterLayout, load_replica_config
+from fleetgrad.deployment import restore
+from fleetgrad.deployment.addresses import plan_addresses
+from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin import restore
-from fleetgrad.server.cluster.addresses import plan_addresses
-from fleetgrad.server.cluster.creation import create_cluster
-from fleetgrad.server.cluster.tls import SERVER_KEY_FILE
+from fleetgrad.server.tls import SERVER_KEY_FILE
 from tests.server.harness import JOB
 
 DAY_SECONDS = 86_400

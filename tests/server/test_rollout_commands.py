@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import Fetch
 from fleetgrad.server.admin.rollout import read_device_arms
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB, WireDevice, run_command
 
 

@@ -5,9 +5,9 @@ import os
 import pytest
 
 from fleetgrad.config.replica import load_endpoints
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.protocol.messages import Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from tests.server.harness import JOB, WireDevice, run_command
 
 pytestmark = pytest.mark.cluster

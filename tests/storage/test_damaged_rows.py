@@ -15,7 +15,7 @@ from fleetgrad.server.admin import api
 from fleetgrad.server.admin.device_queries import answer_device_query, count_devices
 from fleetgrad.server.admin.log_queries import answer_log_query
 from fleetgrad.server.admin.returns import sample_versions
-from fleetgrad.server.cluster.archive_checks import verify_archive
+from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError, open_replica_archive
 from fleetgrad.storage.archive_database import get_damage_report_path
 from tests.coordinator.harness import Coordinator

@@ -13,9 +13,9 @@ import numpy as np
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, Scenario
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.server.cluster.connections import create_local_etcd_client, create_session
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, open_testbed, wait_until
 from fleetgrad.simulation.history.events import RequestSent

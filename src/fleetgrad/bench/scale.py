@@ -16,9 +16,9 @@ from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.bench.load_study.reconnection import read_client_timings
 from fleetgrad.config.scenario import Scenario, create_scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.live import run_live_fleet
 from fleetgrad.simulation.progress import Progress

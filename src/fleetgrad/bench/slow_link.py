@@ -11,8 +11,8 @@ from typing import Any
 from fleetgrad.bench.controllers.fleet import AgentLog, SmallFleet, create_small_fleet_config
 from fleetgrad.bench.controllers.relay import DelayRelay
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.cluster.local import LocalCluster
 
 _FAST_AGENT_COUNT = 48
 """Six per round, so that versions keep advancing."""

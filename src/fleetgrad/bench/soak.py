@@ -18,9 +18,9 @@ from fleetgrad.bench.soak_study.readers import READER_COUNT, run_readers
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.server.cluster.connections import open_commit_log
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.server.connections import open_commit_log
 from fleetgrad.simulation.faults.live.clients import enrol_identities
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import CommitLog, NoQuorumError

@@ -9,8 +9,8 @@ from typing import Annotated, Any
 import typer
 
 from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.deployment.addresses import plan_addresses, split_hosts
 from fleetgrad.errors import InputError
-from fleetgrad.server.cluster.addresses import plan_addresses, split_hosts
 
 DEFAULT_DIRECTORY = Path("fleetgrad-cluster")
 MAX_NUMBER = 2**63 - 1

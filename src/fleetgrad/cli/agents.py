@@ -18,10 +18,10 @@ from fleetgrad.cli.admin_options import (
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.tables import read_table
+from fleetgrad.deployment.enrolment import enrol_from_file, parse_public_key, rotate_device_key
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE, SUSPECT_HISTORY_HOURS
 from fleetgrad.server.admin.documents import DeviceRecord
-from fleetgrad.server.admin.enrolment import enrol_from_file, parse_public_key, rotate_device_key
 from fleetgrad.server.admin_client import AdminClient
 
 _RECENT_OUTCOME_COUNT = 100

@@ -9,7 +9,7 @@ import typer
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, add_address_options
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import ReplicaAddress
-from fleetgrad.server.admin import backup
+from fleetgrad.deployment import backup
 from fleetgrad.server.admin_client import AdminClient
 
 application = create_application("Create and restore backups.")
@@ -51,7 +51,7 @@ def restore_backup(
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a backup. Devices keep their keys."""
-    from fleetgrad.server.admin import restore  # imports SciPy, which a backup does not need
+    from fleetgrad.deployment import restore  # imports SciPy, which a backup does not need
 
     report = restore.restore_backup(
         backup_directory,

@@ -23,8 +23,8 @@ from fleetgrad.config.replica import (
     load_administrator_config,
     load_replica_config,
 )
+from fleetgrad.deployment.addresses import plan_addresses
 from fleetgrad.errors import InputError
-from fleetgrad.server.cluster.addresses import plan_addresses
 
 OverridesOption = Annotated[
     list[str] | None,
@@ -73,7 +73,7 @@ def initialize_cluster(
 ) -> None:
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
     from fleetgrad.config.scenario import load_scenario
-    from fleetgrad.server.cluster.creation import create_cluster
+    from fleetgrad.deployment.creation import create_cluster
 
     job = load_scenario(scenario, overrides or ()).job
     layout = create_cluster(directory, job, addresses, election_timeout_ms=election_timeout_ms)
@@ -94,8 +94,8 @@ def start_cluster(
     import asyncio
 
     from fleetgrad.config.scenario import load_scenario
-    from fleetgrad.server.cluster import launcher
-    from fleetgrad.server.cluster.creation import check_existing_cluster, create_cluster
+    from fleetgrad.deployment import launcher
+    from fleetgrad.deployment.creation import check_existing_cluster, create_cluster
     from fleetgrad.storage.etcd_binary import find_etcd_binary
 
     layout = ClusterLayout(directory.absolute())
@@ -138,7 +138,7 @@ def print_metrics_token(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json:
 @application.command("down")
 def stop_cluster(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
     """Stop the replicas that `up` started. Their data stays."""
-    from fleetgrad.server.cluster import launcher
+    from fleetgrad.deployment import launcher
 
     config_paths = launcher.list_config_paths(ClusterLayout(directory))
     supervisors = {
@@ -158,7 +158,7 @@ def move_replica_to_host(
     as_json: JsonOption = False,
 ) -> None:
     """Rewrite the cluster directory for a replica's new host. See docs/deployment.md for the next steps."""
-    from fleetgrad.server.cluster.creation import move_replica
+    from fleetgrad.deployment.creation import move_replica
 
     layout = ClusterLayout(directory.absolute())
     move_replica(layout, name, host)
@@ -176,7 +176,7 @@ def rotate_certificates(
     as_json: JsonOption = False,
 ) -> None:
     """Replace and revoke all certificates, in two steps, while training continues."""
-    from fleetgrad.server.cluster.credentials import begin_rotation, finish_rotation
+    from fleetgrad.deployment.credentials import begin_rotation, finish_rotation
 
     layout = ClusterLayout(directory.absolute())
     next_step = "copy each `credentials` directory to its machine, and restart the replicas one at a time"

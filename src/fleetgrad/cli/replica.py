@@ -23,7 +23,7 @@ def run_replica(
     """Run one replica in the foreground until SIGTERM or Ctrl-C. Logs go to standard error."""
     import asyncio
 
-    from fleetgrad.server.cluster.supervisor import run_supervisor
+    from fleetgrad.server.supervisor.service import run_supervisor
 
     asyncio.run(run_supervisor(config, storage_only))
     print_result({"config": str(config), "state": "stopped"}, as_json)

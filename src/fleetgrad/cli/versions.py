@@ -6,7 +6,7 @@ import typer
 
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, MAX_NUMBER, DirectoryOption, LimitOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.server.admin.verification import verify_replicas
+from fleetgrad.deployment.verification import verify_replicas
 from fleetgrad.server.admin_client import AdminClient
 
 application = create_application("List, inspect and verify committed versions.")

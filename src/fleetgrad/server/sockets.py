@@ -5,6 +5,8 @@ import socket
 from fleetgrad.config.replica import WILDCARD_HOSTS
 from fleetgrad.errors import FleetgradError
 
+LOOPBACK_HOST = "127.0.0.1"
+
 
 def bind_socket(
     host: str, port: int, kind: socket.SocketKind = socket.SOCK_STREAM, is_shared: bool = False

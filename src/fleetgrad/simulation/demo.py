@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fleetgrad.config.scenario import Scenario, create_scenario
-from fleetgrad.server.cluster.local import LocalCluster
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.live import run_live_fleet
 from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult

@@ -17,10 +17,10 @@ from fleetgrad.config.scenario import Scenario, create_scenario
 from fleetgrad.coordinator.entries import Entry, Round, decode_entry
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.rounds import MAX_ROWS_PER_ROUND
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.simulation.live import create_provisioning
 from fleetgrad.simulation.workers import WorkerPool
 

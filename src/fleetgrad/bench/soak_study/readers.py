@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fleetgrad.agent.identity import Identity
 from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.codec import decode_reply, encode_request
 from fleetgrad.protocol.envelope import (
@@ -24,7 +25,6 @@ from fleetgrad.protocol.envelope import (
 )
 from fleetgrad.protocol.messages import LATEST_VERSION, MAX_DATAGRAM_SIZE, Fetch, Reply, Request
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.local import LocalCluster
 
 READER_COUNT = 4096
 """The soak's round lasts a day, so rate limits hardly refill, and each device can send about 64 requests."""

@@ -24,9 +24,9 @@ from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.returns import ReturnEvaluator
 from fleetgrad.server.admin.round_statistics import RoundStatistics, StatisticsSnapshot
 from fleetgrad.server.admin.status import StatusCollector, summarize_workers
-from fleetgrad.server.cluster.reports import read_job_problem
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.server.supervisor.reports import read_job_problem
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 _CACHE_SECONDS = 0.5

@@ -12,7 +12,7 @@ import msgspec
 
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.errors import InputError
-from fleetgrad.server.cluster.files import write_file_durably
+from fleetgrad.server.files import write_file_durably
 
 RECEIPTS_DIRECTORY = "receipts"
 

@@ -19,7 +19,7 @@ from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
 from fleetgrad.server.admin.writes import plan_write
-from fleetgrad.server.cluster.connections import create_document_response
+from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.storage.archive import DamagedArchiveError
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError

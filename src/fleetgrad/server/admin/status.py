@@ -12,11 +12,11 @@ from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.device_queries import count_devices
 from fleetgrad.server.admin.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.reader import ArchiveReader
-from fleetgrad.server.cluster.connections import create_local_etcd_client, fetch_document
-from fleetgrad.server.cluster.disk_probe import describe_slow_disk
-from fleetgrad.server.cluster.election import read_leader_name
-from fleetgrad.server.cluster.reports import REPORT_PATH, ReplicaReport, ReplicaState
+from fleetgrad.server.connections import create_local_etcd_client, fetch_document
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
+from fleetgrad.server.learner.election import read_leader_name
+from fleetgrad.server.supervisor.disk_probe import describe_slow_disk
+from fleetgrad.server.supervisor.reports import REPORT_PATH, ReplicaReport, ReplicaState
 from fleetgrad.storage.commit_log import EtcdError
 
 PROBE_TIMEOUT_SECONDS = 0.5

@@ -13,8 +13,8 @@ from fleetgrad.config.replica import AdministratorConfig, ClusterLayout, Replica
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.api import UnavailableError
-from fleetgrad.server.cluster.files import is_directory_locked
-from fleetgrad.server.cluster.tls import create_client_context
+from fleetgrad.server.files import is_directory_locked
+from fleetgrad.server.tls import create_client_context
 
 Document = TypeVar("Document")
 

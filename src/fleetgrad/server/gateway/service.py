@@ -12,7 +12,7 @@ from aiohttp import web
 
 from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
 from fleetgrad.protocol.messages import RefusalReason
-from fleetgrad.server.cluster.connections import create_document_response
+from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.admission import AdmissionQueue
 from fleetgrad.server.gateway.fair_queue import (

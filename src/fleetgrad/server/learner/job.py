@@ -12,10 +12,10 @@ from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
-from fleetgrad.server.cluster.files import write_file_durably
-from fleetgrad.server.cluster.reports import get_job_problem_path
+from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.server.supervisor.reports import get_job_problem_path
 from fleetgrad.storage.archive import open_replica_archive
 
 _MIN_LOAD_TIMEOUT_SECONDS = 30.0

@@ -12,8 +12,8 @@ import msgspec
 
 from fleetgrad.config.files import read_toml
 from fleetgrad.config.scenario import Scenario
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.server.cluster.local import LocalCluster
 from fleetgrad.simulation.faults.live.catalog import FAULTS
 from fleetgrad.simulation.faults.live.failpoints import Failpoints
 from fleetgrad.simulation.faults.live.injector import Injector

@@ -16,8 +16,8 @@ from typing import Literal
 import psutil
 
 from fleetgrad.protocol.messages import Refusal, RefusalReason
-from fleetgrad.server.cluster.markers import MarkerStore
-from fleetgrad.server.cluster.processes import create_parent_death_hook
+from fleetgrad.server.supervisor.markers import MarkerStore
+from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.simulation.faults.live.failpoints import STAGES, Failpoints
 from fleetgrad.simulation.faults.live.sandbox import Sandbox
 from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, wait_until

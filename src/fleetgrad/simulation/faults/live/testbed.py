@@ -18,12 +18,12 @@ from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, Scenario
 from fleetgrad.coordinator.state import State
+from fleetgrad.deployment.launcher import wait_for_exit
+from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import Reply
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.cluster.launcher import wait_for_exit
-from fleetgrad.server.cluster.local import LocalCluster
-from fleetgrad.server.cluster.processes import create_parent_death_hook
+from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.simulation.faults.live.clients import ClientGroup, enrol_identities
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.history.findings import CheckReport

@@ -1,0 +1,176 @@
+"""Online, incremental backups.
+
+A backup is a directory with an archive and the server key. The archive starts as a verified copy of a
+replica's file, and is then extended by applying the log, so an interrupted run never leaves an invalid one.
+"""
+
+import contextlib
+import sqlite3
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.coordinator.entries import hash_entry
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
+from fleetgrad.server.admin_client import AdminClient, UnavailableError
+from fleetgrad.server.archiver.verification import receive_archive_file, remove_database, verify_archive
+from fleetgrad.server.files import (
+    create_directory_durably,
+    get_staging_path,
+    try_lock_directory,
+    write_file_durably,
+)
+from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE, SERVER_KEY_FILE
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+
+ARCHIVE_FILE = "archive.sqlite"
+SOURCE_FILE = "source.json"
+VERIFICATION_FILE = "verified"
+"""Empty. Its modification time is that of the archive's last complete verification."""
+
+_VERIFICATION_INTERVAL_SECONDS = 86_400.0
+_DOWNLOAD_TIMEOUT_SECONDS = 600.0
+"""For starting a download. A replica sends no file during its own verification, which takes minutes."""
+_RETRY_INTERVAL_SECONDS = 1.0
+
+
+class BackupReport(msgspec.Struct, frozen=True):
+    head_index: int
+    head_hash: str
+    version: int
+    copied_entry_count: int
+    size_bytes: int
+
+
+class BackupSource(msgspec.Struct, frozen=True):
+    """The cluster of the backup's last run."""
+
+    replicas: list[ReplicaAddress]
+    replica_authority_pem: str
+    receipts_directory: str
+
+
+@contextlib.contextmanager
+def report_file_errors(backup_directory: Path) -> Iterator[None]:
+    try:
+        with detect_damage():
+            yield
+    except (OSError, sqlite3.OperationalError) as error:
+        raise InputError(f"backup_directory={backup_directory}: {error}") from error
+
+
+@contextlib.contextmanager
+def lock_backup(backup_directory: Path) -> Iterator[None]:
+    with try_lock_directory(backup_directory) as lock:
+        if lock is None:
+            raise InputError(f"another command is using backup_directory={backup_directory}")
+        yield
+
+
+def _download_archive(client: AdminClient, path: Path) -> None:
+    """Copy the file of the first replica that delivers an intact one."""
+    failures: dict[str, FleetgradError] = {}
+    deadline = time.monotonic() + _DOWNLOAD_TIMEOUT_SECONDS
+    while replicas := [
+        r for r in client.replicas if not isinstance(failures.get(r.name), DamagedArchiveError)
+    ]:
+        for replica in replicas:
+            try:
+                with receive_archive_file(path) as file:
+                    file.writelines(client.iterate_archive_file(replica))
+            except (DamagedArchiveError, UnavailableError) as error:
+                failures[replica.name] = error
+            else:
+                return
+        if time.monotonic() > deadline:
+            break
+        time.sleep(_RETRY_INTERVAL_SECONDS)
+    causes = "; ".join(f"{name}: {error}" for name, error in failures.items())
+    raise UnavailableError(f"no replica delivered an intact archive ({causes})")
+
+
+def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
+    head_index = client.get_head_index()
+    if archive.head_index > 0:
+        pages = client.iterate_entry_pages(archive.head_index, min(archive.head_index, head_index))
+        if [hash_entry(entry) for page in pages for entry in page] != [archive.head_hash]:
+            raise InputError(
+                f"the backup's entry at index={archive.head_index} is not in this cluster's log; "
+                "the backup is kept, so choose another directory"
+            )
+    for page in client.iterate_entry_pages(archive.head_index + 1, head_index):
+        archive.append_entries(page)
+
+
+def _verify_if_due(backup_directory: Path) -> None:
+    """Appending reads few old rows, so their damage would otherwise be found only by a restore."""
+    path = backup_directory / VERIFICATION_FILE
+    if path.exists() and abs(time.time() - path.stat().st_mtime) < _VERIFICATION_INTERVAL_SECONDS:
+        return
+    try:
+        verify_archive(backup_directory / ARCHIVE_FILE)
+    except DamagedArchiveError as error:
+        raise DamagedArchiveError(f"{error}; check the disk, and back up to a new directory") from error
+    path.touch(0o600)
+
+
+def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
+    """Create a backup, or extend an existing one of the same log to the current head."""
+    archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
+    public_key = client.get_server_key().public_key
+    with report_file_errors(backup_directory):
+        create_directory_durably(backup_directory)
+        with lock_backup(backup_directory):
+            if not key_path.exists():
+                if set(backup_directory.iterdir()) - {get_staging_path(key_path)}:
+                    raise InputError(f"{backup_directory} is neither empty nor a backup")
+                write_file_durably(key_path, client.get_server_key(includes_private_key=True).private_key)
+            if derive_public_key(read_server_key(backup_directory)) != public_key:
+                raise InputError(f"{backup_directory} is a backup of another cluster")
+            is_new = not archive_path.exists()
+            if is_new:
+                _write_source(client, backup_directory)
+                remove_database(archive_path)
+                _download_archive(client, archive_path)
+                (backup_directory / VERIFICATION_FILE).touch(0o600)
+            with contextlib.closing(Archive(archive_path)) as archive:
+                previous_index = 0 if is_new else archive.head_index
+                _copy_new_entries(client, archive)
+                state = archive.state
+            _write_source(client, backup_directory)
+            _verify_if_due(backup_directory)
+        return BackupReport(
+            head_index=state.head_index,
+            head_hash=state.head_hash.hex(),
+            version=state.version,
+            copied_entry_count=state.head_index - previous_index,
+            size_bytes=archive_path.stat().st_size,
+        )
+
+
+def read_server_key(backup_directory: Path) -> bytes:
+    path = backup_directory / SERVER_KEY_FILE
+    private_key = path.read_bytes()
+    if len(private_key) != KEY_SIZE:
+        raise InputError(f"{path} has {len(private_key)} bytes, expected {KEY_SIZE}")
+    return private_key
+
+
+def _write_source(client: AdminClient, backup_directory: Path) -> None:
+    authority_pem = (client.credentials_path / REPLICA_AUTHORITY_FILE).read_text()
+    source = BackupSource(client.replicas, authority_pem, str(client.receipts_directory))
+    write_file_durably(backup_directory / SOURCE_FILE, msgspec.json.format(msgspec.json.encode(source)))
+
+
+def read_source(backup_directory: Path) -> BackupSource | None:
+    """Return None for a backup of a release before 0.5.0, or one assembled from a replica's files."""
+    path = backup_directory / SOURCE_FILE
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=BackupSource) if path.exists() else None
+    except ValueError as error:
+        raise InputError(f"{path}: {error}; delete it to restore without it") from error

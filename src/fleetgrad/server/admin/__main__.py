@@ -1,0 +1,69 @@
+"""Run the admin API, health endpoints and metrics of a replica."""
+
+import asyncio
+import logging
+from functools import partial
+
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from fleetgrad.config.replica import ReplicaConfig, load_replica_config
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.fault_reports import collect_faults
+from fleetgrad.server.admin.job_migration import migrate_job_inputs
+from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
+from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.service import AdminService
+from fleetgrad.server.admin.status import StatusCollector
+from fleetgrad.server.archiver.peer_copy import forward_archive_file
+from fleetgrad.server.connections import create_local_etcd_client, create_session, serve_routes
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.runtime import create_argument_parser, run_process
+from fleetgrad.server.tls import create_admin_server_context, load_server_private_key
+from fleetgrad.storage.commit_log import CommitLog
+
+
+def _is_server_event(record: logging.LogRecord) -> bool:
+    """aiohttp logs a traceback for each malformed request, and the metrics port needs no credentials."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
+async def serve_admin(config: ReplicaConfig) -> None:
+    logging.getLogger("aiohttp.server").addFilter(_is_server_event)
+    follower = ArchiveFollower(config.archive_path)
+    reader = ArchiveReader(config.archive_path)
+    host, address = config.listen_host, config.address
+    async with create_session(config) as session:
+        log = CommitLog(create_local_etcd_client(config, session))
+        monitor = Monitor(config, follower, reader, log, StatusCollector(config, session, reader))
+        server_private_key = load_server_private_key(config)
+        service = AdminService(
+            follower, reader, log, monitor, server_private_key, partial(collect_faults, config, session)
+        )
+        public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
+        archiver_url = config.format_local_url(address.archiver_port)
+        admin_routes = [
+            web.post(api.ADMIN_PATH, service.serve_request),
+            web.get(api.ARCHIVE_FILE_PATH, partial(forward_archive_file, session, archiver_url)),
+        ]
+        async with (
+            serve_routes(
+                host,
+                address.admin_port,
+                admin_routes,
+                create_admin_server_context(config),
+                api.MAX_REQUEST_BYTES,
+            ),
+            serve_routes(host, address.metrics_port, public_routes, None),
+        ):
+            migration = migrate_job_inputs(config.name, follower, monitor, service)
+            await asyncio.gather(follower.poll_archive(0.02), migration)
+
+
+def main() -> None:
+    config = load_replica_config(create_argument_parser(__doc__).parse_args().config)
+    run_process(config.name, "admin", lambda: serve_admin(config))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,116 @@
+"""Filling an empty disk with a copy of a peer's archive file, far faster than applying its entries."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from fleetgrad.server.archiver.client import FILE_PATH, ArchiverClient
+from fleetgrad.server.archiver.verification import receive_archive_file, remove_database
+from fleetgrad.storage.archive import DamagedArchiveError
+
+_CHUNK_BYTES = 4 << 20
+_STALL_TIMEOUT_SECONDS = 30.0
+_DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(
+    sock_connect=_STALL_TIMEOUT_SECONDS, sock_read=_STALL_TIMEOUT_SECONDS
+)
+_RETRY_SECONDS = 5.0
+_MAX_ATTEMPT_COUNT = 120
+
+logger = logging.getLogger(__name__)
+
+
+class ArchiveFileServer:
+    """Streams the live database file, without a temporary copy and without stopping the writer.
+
+    A checkpoint never copies pages beyond the snapshot of an open read transaction into the database file.
+    So a transaction that starts right after a complete checkpoint keeps the file whole and unchanged.
+    """
+
+    def __init__(self, path: Path, write_lock: asyncio.Lock) -> None:
+        self._path = path
+        self._write_lock = write_lock
+        # Never closed: closing any descriptor of the file would release this process's SQLite locks on it.
+        self._descriptor = os.open(path, os.O_RDONLY)
+
+    def _freeze_file(self, connection: sqlite3.Connection) -> bool:
+        ((is_busy, _, _),) = connection.execute("PRAGMA wal_checkpoint(FULL)").fetchall()
+        connection.execute("BEGIN")
+        connection.execute("SELECT head_index FROM state").fetchall()
+        return not is_busy
+
+    async def handle_request(self, request: web.Request) -> web.StreamResponse:
+        connection = sqlite3.connect(self._path, timeout=0.5, isolation_level=None, check_same_thread=False)
+        with contextlib.closing(connection):
+            async with self._write_lock:
+                if not await asyncio.to_thread(self._freeze_file, connection):
+                    raise web.HTTPServiceUnavailable(text="a long read transaction blocks the checkpoint")
+            response = web.StreamResponse()
+            response.content_length = file_bytes = os.fstat(self._descriptor).st_size
+            await response.prepare(request)
+            try:
+                for offset in range(0, file_bytes, _CHUNK_BYTES):
+                    chunk = await asyncio.to_thread(os.pread, self._descriptor, _CHUNK_BYTES, offset)
+                    await asyncio.wait_for(response.write(chunk), _STALL_TIMEOUT_SECONDS)
+            except OSError as error:
+                logger.warning("stopped sending the archive to %s: %r", request.remote, error)
+                response.force_close()
+            return response
+
+
+async def forward_archive_file(
+    session: aiohttp.ClientSession, archiver_url: str, request: web.Request
+) -> web.StreamResponse:
+    """Answer `request` with the archiver's file, for a client that cannot reach the archiver's port."""
+    response = web.StreamResponse()
+    try:
+        async with session.get(
+            archiver_url + FILE_PATH, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True
+        ) as source:
+            response.content_length = source.content_length
+            await response.prepare(request)
+            async for chunk in source.content.iter_any():
+                await response.write(chunk)
+    except (aiohttp.ClientError, OSError) as error:
+        if not response.prepared:
+            raise web.HTTPServiceUnavailable(text=f"the archiver cannot send its file: {error}") from error
+        response.force_close()
+    return response
+
+
+async def _download_file(session: aiohttp.ClientSession, url: str, path: Path) -> None:
+    """Wait for a peer that is verifying its archive: that is still far faster than applying its entries."""
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        response = await session.get(url, timeout=_DOWNLOAD_TIMEOUT)
+        if response.status != web.HTTPServiceUnavailable.status_code:
+            break
+        response.close()
+        await asyncio.sleep(_RETRY_SECONDS)
+    async with response:
+        response.raise_for_status()
+        with receive_archive_file(path) as file:
+            async for chunk in response.content.iter_any():
+                file.write(chunk)
+
+
+async def copy_archive_from_peer(
+    session: aiohttp.ClientSession, peers: Sequence[ArchiverClient], path: Path
+) -> None:
+    """Create the absent archive at `path` from the first peer that delivers an intact one, if any does."""
+    remove_database(path)
+    statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
+    for peer, status in zip(peers, statuses, strict=True):
+        if status is None or status.head_index == 0:
+            continue
+        logger.info("copying the archive of %s at head_index=%d", peer.url, status.head_index)
+        try:
+            await _download_file(session, peer.url + FILE_PATH, path)
+            return
+        except (aiohttp.ClientError, OSError, sqlite3.OperationalError, DamagedArchiveError) as error:
+            logger.warning("cannot copy the archive of %s: %s", peer.url, error)

@@ -1,0 +1,183 @@
+"""The only writer of a replica's archive. It follows the commit log, and repairs gaps from peers."""
+
+import asyncio
+import bisect
+import contextlib
+import itertools
+import logging
+import sqlite3
+import time
+from collections.abc import Callable, Sequence
+from typing import NoReturn, TypeVar
+
+import aiohttp
+from aiohttp import web
+from msgspec.structs import replace
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.archiver.client import (
+    ENTRIES_PATH,
+    FILE_PATH,
+    STATUS_PATH,
+    ArchiveStatus,
+    create_peer_clients,
+)
+from fleetgrad.server.archiver.peer_copy import ArchiveFileServer
+from fleetgrad.server.archiver.verification import verify_archive
+from fleetgrad.server.connections import create_document_response, create_local_etcd_client
+from fleetgrad.storage.archive import Archive, ChainError
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, CommitLog, CorruptLogError, EtcdError, TrimmedError
+
+Result = TypeVar("Result")
+
+_BATCH_ENTRY_COUNT = 64
+_BATCH_BYTES = 2 * MAX_ENTRY_BYTES
+"""Bounds a response to a peer, which must arrive within the peer's timeout on a slow link."""
+_POLL_SECONDS = 0.25
+_MIN_RETRY_SECONDS = 1.0
+_MAX_RETRY_SECONDS = 30.0
+
+logger = logging.getLogger(__name__)
+
+
+class Archiver:
+    def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession, archive: Archive) -> None:
+        self.log = CommitLog(create_local_etcd_client(config, session))
+        self.peers = create_peer_clients(config, session)
+        self.status = ArchiveStatus(
+            archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino
+        )
+        self._config = config
+        self._rejected_index = 0
+        self._retry_seconds = _MIN_RETRY_SECONDS
+        self._archive = archive
+        self._archive_lock = asyncio.Lock()
+        self._file_server = ArchiveFileServer(config.archive_path, self._archive_lock)
+        self._head_changed = asyncio.Event()
+        self._damage: DamagedArchiveError | None = None
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(STATUS_PATH, self._handle_status),
+            web.get(FILE_PATH, self._file_server.handle_request),
+            web.get(ENTRIES_PATH + "/{first_index:[1-9][0-9]{0,17}}", self._handle_entries),
+        ]
+
+    async def _handle_status(self, _: web.Request) -> web.Response:
+        return create_document_response(self.status)
+
+    async def _handle_entries(self, request: web.Request) -> web.Response:
+        first_index = int(request.match_info["first_index"])
+        try:
+            entries = await self._use_archive(
+                lambda: self._archive.read_entries(first_index, _BATCH_ENTRY_COUNT)
+            )
+        except DamagedArchiveError as error:
+            self._damage = error
+            raise web.HTTPInternalServerError(text=str(error)) from error
+        entry_count = bisect.bisect(list(itertools.accumulate(map(len, entries))), _BATCH_BYTES)
+        return create_document_response(entries[: max(entry_count, 1)])
+
+    async def _use_archive(self, function: Callable[[], Result]) -> Result:
+        """Run `function` in a thread, so that a slow disk does not delay status requests."""
+        async with self._archive_lock:
+            with detect_damage():
+                return await asyncio.to_thread(function)
+
+    async def watch_log(self) -> NoReturn:
+        """Wake `follow_log` at each append. Polling alone would be correct, but slower."""
+        while True:
+            with contextlib.suppress(EtcdError):
+                async for _ in self.log.watch_head():
+                    self._head_changed.set()
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def follow_log(self) -> NoReturn:
+        """Apply committed entries forever. Raises `DamagedArchiveError`."""
+        while self._damage is None:
+            self._head_changed.clear()
+            try:
+                await self._catch_up()
+            except ChainError as error:
+                await self._handle_rejection(error)
+            except sqlite3.OperationalError as error:
+                self._report_error(
+                    f"cannot write the archive at head_index={self.status.head_index}: {error}"
+                )
+                await asyncio.sleep(_MIN_RETRY_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_POLL_SECONDS):  # Python 3.11's `wait_for` can lose a cancellation
+                    await self._head_changed.wait()
+        raise self._damage
+
+    def _report_error(self, message: str) -> None:
+        logger.error("%s", message)
+        self.status = replace(self.status, error=message)
+
+    async def _catch_up(self) -> None:
+        try:
+            await self._copy_from_log()
+        except (EtcdError, TrimmedError) as error:
+            self.status = replace(self.status, error=f"cannot read the log: {error}")
+            if isinstance(error, CorruptLogError):
+                self.status = replace(self.status, corrupt_read_time=time.monotonic())
+            await self._copy_from_peers()
+        else:
+            self.status = replace(self.status, error="")
+
+    async def _handle_rejection(self, error: ChainError) -> None:
+        """Raise `DamagedArchiveError` if this archive is at fault. Otherwise stop before the entry.
+
+        Skipping it would fork the state: a newer release may have written and applied it. One peer that has
+        applied it proves nothing, since the entry may come from that peer's damaged archive.
+        """
+        index = self.status.head_index + 1
+        self._report_error(
+            f"cannot apply the entry at index={index}: {error}; upgrade this replica if a newer release "
+            "wrote it, otherwise restore the cluster from an archive (docs/recovery.md)"
+        )
+        statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
+        if sum(bool(s and s.head_index >= index) for s in statuses) >= self._config.majority_count:
+            raise DamagedArchiveError(f"a majority of archives applied what this one rejects: {error}")
+        if self._rejected_index != index:
+            self._rejected_index, self._retry_seconds = index, _MIN_RETRY_SECONDS
+            await asyncio.to_thread(verify_archive, self._config.archive_path)
+        await asyncio.sleep(self._retry_seconds)
+        self._retry_seconds = min(2 * self._retry_seconds, _MAX_RETRY_SECONDS)
+
+    async def _copy_from_log(self) -> None:
+        while entries := await self.log.read_entries(self.status.head_index + 1, _BATCH_ENTRY_COUNT):
+            await self._append_entries(entries)
+        self._record_trim_index((await self.log.read_bounds()).trim_index)
+
+    def _record_trim_index(self, trim_index: int) -> None:
+        self.status = replace(self.status, trim_index=max(self.status.trim_index, trim_index))
+
+    async def _copy_from_peers(self) -> None:
+        """Archives hold only committed entries, so any peer is a safe source, with or without a quorum."""
+        statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
+        for peer, status in zip(self.peers, statuses, strict=True):
+            if status is None:
+                continue
+            self._record_trim_index(status.trim_index)
+            while self.status.head_index < status.head_index:
+                entries = await peer.fetch_entries(self.status.head_index + 1)
+                if not entries:
+                    break
+                await self._append_entries(entries)
+
+    async def _append_entries(self, entries: Sequence[bytes]) -> None:
+        """Apply `entries` up to the first invalid one, for which `ChainError` is raised."""
+        try:
+            await self._use_archive(lambda: self._archive.append_entries(entries))
+        except sqlite3.OperationalError:
+            raise
+        except Exception as error:  # An invalid entry can fail in any decoder or table constraint.
+            if len(entries) == 1:
+                raise ChainError(str(error)) from error
+            for entry in entries:
+                await self._append_entries([entry])
+        self.status = replace(
+            self.status, head_index=self._archive.head_index, head_hash=self._archive.head_hash
+        )

@@ -1,0 +1,63 @@
+"""Verifying a whole archive. Reads verify only the rows that they use."""
+
+import contextlib
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from fleetgrad.coordinator.entries import ChainError
+from fleetgrad.server.archiver.derived_tables import find_any_mismatch, find_recent_mismatch
+from fleetgrad.server.files import sync_path
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+
+
+def _find_damage(archive: Archive, is_complete: bool) -> str:
+    try:
+        table = find_recent_mismatch(archive) if archive.head_index else ""
+        if is_complete and not table:
+            ((result,),) = archive.connection.execute("PRAGMA integrity_check(1)").fetchall()
+            if result != "ok":
+                return f"SQLite reports: {result}"
+            table = find_any_mismatch(archive) if archive.head_index else ""
+    except (ChainError, ValueError, TypeError, LookupError, zlib.error) as error:  # decoding changed rows
+        return f"{type(error).__name__}: {error}"
+    return table and f"table={table} contradicts the entries"
+
+
+def verify_archive(path: Path, is_complete: bool = True) -> None:
+    """Check one snapshot of the archive. Raises `DamagedArchiveError`.
+
+    Args:
+        is_complete: Check the file's structure, the hash chain and all derived tables, which finds whatever
+            a read can find. If False, check only what the next commits depend on.
+    """
+    with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
+        archive.connection.execute("BEGIN")
+        archive.refresh()
+        if damage := _find_damage(archive, is_complete):
+            raise DamagedArchiveError(f"the archive {path} is damaged: {damage}")
+
+
+def remove_database(path: Path) -> None:
+    """Also remove its write-ahead log, which SQLite would apply to the next file of that name."""
+    for suffix in ("-wal", "-shm", ""):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def receive_archive_file(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file for a copy of an archive, which becomes the absent `path` if it is intact."""
+    staging_path = path.with_name(f"{path.name}.partial")
+    remove_database(staging_path)
+    try:
+        staging_path.touch(0o600)
+        with staging_path.open("wb") as file:
+            yield file
+        verify_archive(staging_path)
+        sync_path(staging_path)
+        staging_path.rename(path)
+        sync_path(path.parent)
+    finally:
+        remove_database(staging_path)

@@ -1,1 +1,0 @@
-"""Replication and recovery: cluster creation, supervision, the archiver and the learner election."""

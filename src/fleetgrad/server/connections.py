@@ -1,0 +1,107 @@
+"""Mutual-TLS HTTP between the processes of a cluster."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Iterable
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress, ReplicaConfig
+from fleetgrad.server.sockets import bind_socket
+from fleetgrad.server.tls import create_client_context, create_internal_server_context
+from fleetgrad.storage.commit_log import CommitLog
+from fleetgrad.storage.etcd_client import EtcdClient
+from fleetgrad.storage.etcd_gate import EtcdGate
+
+Document = TypeVar("Document")
+
+_MAX_REQUEST_BYTES = 1 << 20
+
+
+def create_session(config: ReplicaConfig | AdministratorConfig) -> aiohttp.ClientSession:
+    """Return a session that presents the certificate of `config`. The caller closes it."""
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=create_client_context(config), limit=0))
+
+
+def create_local_etcd_client(config: ReplicaConfig, session: aiohttp.ClientSession) -> EtcdClient:
+    """Return a client that answers only while the supervisor has verified this replica's member."""
+    url = config.format_local_url(config.address.etcd_client_port)
+    return EtcdClient(session, url, EtcdGate(config.etcd_gate_path))
+
+
+def create_etcd_client(replica: ReplicaAddress, session: aiohttp.ClientSession) -> EtcdClient:
+    """Return a client for managing any member. Its answers are unverified."""
+    return EtcdClient(session, replica.format_url(replica.etcd_client_port))
+
+
+@contextlib.asynccontextmanager
+async def open_commit_log(config: ReplicaConfig) -> AsyncIterator[CommitLog]:
+    """Connect to the commit log through this replica's etcd member, which need not be running yet."""
+    async with create_session(config) as session:
+        yield CommitLog(create_local_etcd_client(config, session))
+
+
+async def fetch_document(
+    session: aiohttp.ClientSession, url: str, schema: type[Document], timeout_seconds: float
+) -> Document | None:
+    """Return the MessagePack document at `url`, or None if the process gives no valid answer in time."""
+    try:
+        # aiohttp's own timeout turns a simultaneous cancellation into a timeout, which callers retry.
+        async with asyncio.timeout(timeout_seconds), session.get(url, raise_for_status=True) as response:
+            return msgspec.msgpack.decode(await response.read(), type=schema)
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+        return None
+
+
+def create_document_response(document: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(document), content_type="application/vnd.msgpack")
+
+
+@contextlib.asynccontextmanager
+async def serve_routes(
+    host: str,
+    port: int,
+    routes: Iterable[web.RouteDef],
+    ssl_context: ssl.SSLContext | None,
+    max_request_bytes: int = _MAX_REQUEST_BYTES,
+) -> AsyncIterator[None]:
+    """Serve `routes` for the duration of the context. No handler outlives it.
+
+    aiohttp's cleanup does not cancel a handler whose client has disconnected. That handler would go on to use
+    what the caller closes next, such as its client session.
+    """
+    handler_tasks: set[asyncio.Task[Any] | None] = set()
+
+    @web.middleware
+    async def track_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
+        handler_tasks.add(task := asyncio.current_task())
+        try:
+            return await handler(request)
+        finally:
+            handler_tasks.discard(task)
+
+    application = web.Application(middlewares=[track_handler], client_max_size=max_request_bytes)
+    application.add_routes(routes)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        await web.SockSite(runner, bind_socket(host, port), ssl_context=ssl_context).start()
+        yield
+    finally:
+        try:
+            await runner.cleanup()
+        finally:  # Ctrl-C sends SIGINT, and the supervisor's SIGTERM then cancels the cleanup
+            if cancelled_tasks := [task for task in handler_tasks if task and task.cancel()]:
+                await asyncio.wait(cancelled_tasks)
+
+
+def serve_internal_routes(
+    config: ReplicaConfig, port: int, routes: Iterable[web.RouteDef]
+) -> contextlib.AbstractAsyncContextManager[None]:
+    """Serve `routes` to replicas for the duration of the context."""
+    return serve_routes(config.listen_host, port, routes, create_internal_server_context(config))

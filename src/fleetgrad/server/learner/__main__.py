@@ -1,0 +1,67 @@
+"""Run the learner of a replica."""
+
+import asyncio
+import logging
+import os
+
+from fleetgrad.config.replica import ReplicaConfig, load_replica_config
+from fleetgrad.server.connections import create_local_etcd_client, create_session
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.learner.candidates import CandidateCollector
+from fleetgrad.server.learner.election import TAKEOVER_SECONDS, LearnerElection
+from fleetgrad.server.learner.job import JobLearner
+from fleetgrad.server.learner.mirror import PendingMirror
+from fleetgrad.server.learner.service import LearnerService, StepTimeoutError
+from fleetgrad.server.learner.worker import StepError, StepWorker
+from fleetgrad.server.runtime import create_argument_parser, run_process
+from fleetgrad.server.tls import load_server_private_key
+from fleetgrad.storage.commit_log import CommitLog
+
+WITHDRAWAL_SECONDS = 2 * TAKEOVER_SECONDS
+"""How long a failed learner stays out of the election, so that another replica takes over."""
+
+logger = logging.getLogger(__name__)
+
+
+async def _run_terms(config: ReplicaConfig, service: LearnerService) -> None:
+    while True:
+        try:
+            with LearnerElection(config) as election:
+                await service.close_rounds(election)
+        except (StepError, StepTimeoutError) as error:
+            logger.error("leaving the election: %s", error)
+            await asyncio.sleep(WITHDRAWAL_SECONDS)
+            if isinstance(error, StepTimeoutError):
+                os._exit(1)  # an ordinary exit would join the stuck thread
+
+
+async def serve_learner(config: ReplicaConfig) -> None:
+    follower = ArchiveFollower(config.archive_path)
+    server_private_key = load_server_private_key(config)
+    learner = JobLearner(config, follower, server_private_key)
+    await learner.load_or_exit()
+    mirror = PendingMirror(follower.archive, server_private_key)
+    gateway_urls = [replica.format_url(port) for replica in config.peers for port in replica.gateway_ports]
+    gateway_urls += map(config.format_local_url, config.address.gateway_ports)
+    async with create_session(config) as session, asyncio.TaskGroup() as tasks:
+        service = LearnerService(
+            follower,
+            CommitLog(create_local_etcd_client(config, session)),
+            CandidateCollector(session, gateway_urls),
+            mirror,
+            StepWorker(config.archive_path, learner),
+        )
+        tasks.create_task(follower.poll_archive(0.01))
+        tasks.create_task(learner.follow_updates())
+        for url in gateway_urls:
+            tasks.create_task(mirror.poll_gateway(session, url))
+        tasks.create_task(_run_terms(config, service))
+
+
+def main() -> None:
+    config = load_replica_config(create_argument_parser(__doc__).parse_args().config)
+    run_process(config.name, "learner", lambda: serve_learner(config))
+
+
+if __name__ == "__main__":
+    main()

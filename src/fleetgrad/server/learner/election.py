@@ -1,0 +1,160 @@
+"""Selecting the replica whose learner tries to commit.
+
+The leader rewrites one etcd key several times a second. A candidate that sees the same value for
+`TAKEOVER_SECONDS` replaces it by compare-and-swap. Two leaders can overlap after a pause or a partition;
+that wastes a learning step and nothing else, because every append is a compare-and-swap on the head.
+A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
+An etcd lease would be too slow: a new etcd leader restarts every lease (journal/learner-election.md).
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import threading
+import time
+from typing import Self
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.archiver.client import ArchiverClient
+from fleetgrad.server.connections import create_local_etcd_client, create_session
+from fleetgrad.storage.commit_log import KEY_PREFIX, CommitLog
+from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, build_comparison, build_get, build_put
+
+HEARTBEAT_SECONDS = 0.15
+SUSPICION_SECONDS = 0.3
+TAKEOVER_SECONDS = 1.2
+MAX_ARCHIVE_DELAY_SECONDS = 3.0
+
+_LEADER_KEY = KEY_PREFIX + b"learner"
+_ARCHIVE_POLL_SECONDS = 0.5
+_LATE_HEARTBEAT_SECONDS = 0.3
+
+logger = logging.getLogger(__name__)
+
+
+def _decode_name(heartbeat: bytes | None) -> str | None:
+    return heartbeat.partition(b" ")[0].decode() if heartbeat else None
+
+
+async def read_heartbeat(etcd: EtcdClient) -> bytes | None:
+    """Return the last heartbeat known to `etcd`, without taking part. Each one has another value."""
+    return (await etcd.read_local(build_get(_LEADER_KEY))).get_value(0)
+
+
+async def read_leader_name(etcd: EtcdClient) -> str | None:
+    return _decode_name(await read_heartbeat(etcd))
+
+
+class LearnerElection:
+    """Takes part in the election for the duration of a `with` block.
+
+    It runs in its own thread, so a learning step that blocks the caller's event loop does not end the
+    leadership. A replica whose archive stops following the log cannot commit, so it does not take part.
+    """
+
+    def __init__(self, config: ReplicaConfig) -> None:
+        self._config = config
+        self._thread = threading.Thread(target=lambda: asyncio.run(self._run()), name="election", daemon=True)
+        self._stop_requested = threading.Event()
+        self._heartbeat: bytes | None = None
+        self._raft_term = 0
+        self._takeover_time = -float("inf")
+        self._suspicion_time = float("inf")
+        self._is_leader_suspected = False
+        self._renewal_time = -float("inf")
+        self._archive_current_time = -float("inf")
+
+    def __enter__(self) -> Self:
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._stop_requested.set()
+        self._thread.join()
+
+    @property
+    def leader_name(self) -> str | None:
+        """The replica that wrote the last heartbeat seen. It may have failed since."""
+        return _decode_name(self._heartbeat)
+
+    @property
+    def is_leader(self) -> bool:
+        if not self._thread.is_alive():
+            raise RuntimeError("the election thread is not running")
+        is_recent = time.monotonic() - self._renewal_time < 2 * TAKEOVER_SECONDS
+        return is_recent and self.leader_name == self._config.name
+
+    @property
+    def is_leader_suspected(self) -> bool:
+        """True while another replica's heartbeat is overdue, unless a takeover has long been impossible."""
+        return self._is_leader_suspected and time.monotonic() < self._takeover_time + 2 * TAKEOVER_SECONDS
+
+    def list_suspected_gateway_urls(self) -> list[str]:
+        suspected_name = self.leader_name if self.is_leader_suspected else None
+        replicas = [replica for replica in self._config.peers if replica.name == suspected_name]
+        return [replica.format_url(port) for replica in replicas for port in replica.gateway_ports]
+
+    async def _run(self) -> None:
+        async with create_session(self._config) as session, asyncio.TaskGroup() as tasks:
+            etcd = create_local_etcd_client(self._config, session)
+            archiver_url = self._config.format_local_url(self._config.address.archiver_port)
+            monitor = tasks.create_task(
+                self._monitor_archive(CommitLog(etcd), ArchiverClient(session, archiver_url))
+            )
+            while not self._stop_requested.is_set():
+                next_step_time = time.monotonic() + HEARTBEAT_SECONDS
+                with contextlib.suppress(EtcdError):
+                    await self._run_election_step(etcd)
+                now = time.monotonic()
+                deadlines = [t for t in (self._suspicion_time, self._takeover_time) if t > now]
+                await asyncio.sleep(min([next_step_time, *deadlines]) - now)
+            monitor.cancel()
+
+    async def _monitor_archive(self, log: CommitLog, archiver: ArchiverClient) -> None:
+        """Record the last time at which the archive held the head that the previous poll saw."""
+        previous_head_index = None
+        while True:
+            with contextlib.suppress(EtcdError):
+                head_index = (await log.read_bounds()).head_index
+                status = await archiver.fetch_status()
+                if status and status.head_index >= (previous_head_index or head_index):
+                    self._archive_current_time = time.monotonic()
+                previous_head_index = head_index
+            await asyncio.sleep(_ARCHIVE_POLL_SECONDS)
+
+    async def _run_election_step(self, etcd: EtcdClient) -> None:
+        is_eligible = time.monotonic() - self._archive_current_time < MAX_ARCHIVE_DELAY_SECONDS
+        if not (is_eligible and self.leader_name == self._config.name):
+            response = await etcd.read_local(build_get(_LEADER_KEY))
+            self._record_heartbeat(response.get_value(0), response.header.raft_term)
+            self._is_leader_suspected = is_eligible and time.monotonic() >= self._suspicion_time
+            if not is_eligible or time.monotonic() < self._takeover_time:
+                return
+        heartbeat = f"{self._config.name} {self._raft_term} {secrets.token_hex(8)}".encode()
+        start_time = time.monotonic()
+        response = await etcd.run_transaction(
+            build_comparison(_LEADER_KEY, self._heartbeat),
+            [build_put(_LEADER_KEY, heartbeat)],
+            [build_get(_LEADER_KEY)],
+            2 * TAKEOVER_SECONDS,
+        )
+        stored_heartbeat = heartbeat if response.succeeded else response.get_value(0)
+        if stored_heartbeat == heartbeat:
+            self._renewal_time = start_time
+        self._record_heartbeat(stored_heartbeat, response.header.raft_term)
+
+    def _record_heartbeat(self, heartbeat: bytes | None, raft_term: int) -> None:
+        self._raft_term = raft_term
+        if heartbeat is None or heartbeat == self._heartbeat:
+            return
+        if _decode_name(heartbeat) != self.leader_name:
+            logger.info("the active learner is on %s", _decode_name(heartbeat))
+        # A new etcd leader commits the heartbeat that was in flight when its predecessor failed. That is no
+        # evidence of a live learner, so it postpones the takeover only until the next heartbeat is due.
+        is_late = _decode_name(heartbeat) == self.leader_name and int(heartbeat.split()[1]) < raft_term
+        delay_seconds = _LATE_HEARTBEAT_SECONDS if is_late else TAKEOVER_SECONDS
+        self._heartbeat = heartbeat
+        self._takeover_time = max(self._takeover_time, time.monotonic() + delay_seconds)
+        if not is_late:
+            self._is_leader_suspected, self._suspicion_time = False, time.monotonic() + SUSPICION_SECONDS

@@ -1,0 +1,84 @@
+"""Keeping the archiver, and the processes that read the archive, running."""
+
+import asyncio
+import logging
+import os
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, ArchiveStatus
+from fleetgrad.server.supervisor.processes import ChildProcess
+
+_POLL_SECONDS = 0.1
+_ENVIRONMENTS = {"admin": {"MALLOC_ARENA_MAX": "1"}}
+"""glibc's arena per thread would keep each reader thread's peak resident (journal/bounded-state.md)."""
+
+logger = logging.getLogger(__name__)
+
+
+def _list_reader_arguments(config: ReplicaConfig) -> dict[str, list[str]]:
+    gateways = {
+        f"gateway-{index}": ["fleetgrad.server.gateway", "--worker-index", str(index)]
+        for index in range(config.gateway_worker_count)
+    }
+    return {
+        **gateways,
+        "learner": ["fleetgrad.server.learner"],
+        "admin": ["fleetgrad.server.admin"],
+    }
+
+
+class Services:
+    def __init__(
+        self, config: ReplicaConfig, config_path: Path, lock_descriptor: int, storage_only: bool
+    ) -> None:
+        self._config = config
+        self._config_path = config_path
+        reader_arguments = {} if storage_only else _list_reader_arguments(config)
+        self._arguments = {"archiver": ["fleetgrad.server.archiver"], **reader_arguments}
+        self.processes = [ChildProcess(name, lock_descriptor) for name in self._arguments]
+        self._archiver, *self._readers = self.processes
+        self._archive_inode: int | None = None
+
+    async def run(self, get_archive_status: Callable[[], ArchiveStatus | None]) -> None:
+        """Restart each process that exits. Readers start once the archive is verified and not empty."""
+        while True:
+            try:
+                await self._run_step(get_archive_status())
+            except OSError as error:
+                logger.error("cannot start a process: %s", error)
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _run_step(self, status: ArchiveStatus | None) -> None:
+        archive_path = self._config.archive_path
+        inode = archive_path.stat().st_ino if archive_path.exists() else None
+        is_damaged = self._archiver.reap() == DAMAGED_ARCHIVE_EXIT_CODE
+        if is_damaged or self._archive_inode not in (None, inode):
+            # An open connection would keep reading the replaced file.
+            await asyncio.gather(*(process.stop() for process in self.processes))
+            self._archive_inode = None
+            if is_damaged:
+                directory = archive_path.parent
+                damaged_path = directory.rename(directory.with_name(f"damaged-archive-{time.time_ns()}"))
+                logger.error("moved the damaged archive to %s; repairing it from the peers", damaged_path)
+            return
+        self._start_if_stopped(self._archiver)
+        if status is not None and status.head_index > 0 and status.file_inode == inode:
+            self._archive_inode = inode
+            for reader in self._readers:
+                reader.reap()
+                self._start_if_stopped(reader)
+
+    def _start_if_stopped(self, process: ChildProcess) -> None:
+        if process.may_start:
+            command = [
+                sys.executable,
+                "-m",
+                *self._arguments[process.name],
+                "--config",
+                str(self._config_path),
+            ]
+            process.start(command, {**_ENVIRONMENTS.get(process.name, {}), **os.environ})

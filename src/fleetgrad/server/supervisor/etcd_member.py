@@ -1,0 +1,308 @@
+"""The only code that starts etcd: it observes the disk and the peers, and acts on `recovery`'s decision."""
+
+import asyncio
+import contextlib
+import logging
+import shutil
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import aiohttp
+from msgspec.structs import replace
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.errors import FleetgradError
+from fleetgrad.server.archiver.client import ArchiverClient
+from fleetgrad.server.connections import create_etcd_client
+from fleetgrad.server.supervisor.etcd_command import build_etcd_command, build_etcd_environment
+from fleetgrad.server.supervisor.etcd_probes import (
+    fetch_cluster_version,
+    find_installation_fault,
+    find_missing_resource,
+    find_version_conflict,
+)
+from fleetgrad.server.supervisor.markers import Marker, MarkerStore
+from fleetgrad.server.supervisor.member_hosts import replace_unresolvable_urls, restore_peer_urls
+from fleetgrad.server.supervisor.membership import add_new_identity, adopt_identity, format_peer_url
+from fleetgrad.server.supervisor.processes import ChildProcess
+from fleetgrad.server.supervisor.recovery import (
+    Action,
+    decide_start,
+    find_archive_gap,
+    find_defect,
+    merge_progress,
+)
+from fleetgrad.server.supervisor.reports import (
+    DatabaseState,
+    EtcdRole,
+    ReplicaReport,
+    ReplicaState,
+    fetch_replica_reports,
+)
+from fleetgrad.server.supervisor.verification import DatabaseVerifier
+from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, Watchdog
+from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
+from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
+from fleetgrad.storage.etcd_wal import WalReader
+
+_STEADY_POLL_SECONDS = 0.5
+_RECOVERY_POLL_SECONDS = 0.1
+_MARKER_INTERVAL_SECONDS = 1.0
+_PROBE_INTERVAL_SECONDS = 2.0
+_REQUEST_FAILURE_DETAIL = "etcd has not accepted a request yet; the replica's log has the cause"
+
+logger = logging.getLogger(__name__)
+
+
+def _get_role(status: MemberStatus | None) -> EtcdRole:
+    if status is None or not status.leader:
+        return EtcdRole.DISCONNECTED
+    if status.is_learner:
+        return EtcdRole.NON_VOTER
+    return EtcdRole.LEADER if status.leader == status.header.member_id else EtcdRole.FOLLOWER
+
+
+class EtcdMember:
+    def __init__(
+        self, config: ReplicaConfig, session: aiohttp.ClientSession, binary: Path, process: ChildProcess
+    ) -> None:
+        self._config = config
+        self._session = session
+        self._binary = binary
+        self._process = process
+        self._etcd = EtcdClient(session, config.format_local_url(config.address.etcd_client_port))
+        self._archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
+        self._markers = MarkerStore(config)
+        self._wal = WalReader(config.etcd_path)
+        self._marker_save_time = -float("inf")
+        self._verifier = DatabaseVerifier(config, session, self._etcd)
+        self._watchdog = Watchdog()
+        self._archive_watchdog = ArchiveWatchdog()
+        self._external_fault = ""
+        self._probe_time = -float("inf")
+        self._catch_up_index = 0
+        self._is_identity_adopted = False
+        self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
+
+    async def run(self) -> None:
+        logged_message = ""
+        while True:
+            try:
+                state, detail = await self._run_step()
+                message = f"state={state} {detail}"
+            except (FleetgradError, OSError) as error:
+                if isinstance(error, CorruptLogError):
+                    self._verifier.set_state(DatabaseState.DAMAGED)
+                state = ReplicaState.CATCHING_UP if self._process.is_running else ReplicaState.WAITING
+                detail = _REQUEST_FAILURE_DETAIL if isinstance(error, EtcdError) else str(error)
+                message = f"state={state} {error}"
+            if message != logged_message:
+                logger.info("%s", logged_message := message)
+            self.report = replace(
+                self.report, state=state, detail=detail, database_state=self._verifier.state
+            )
+            await asyncio.sleep(
+                _STEADY_POLL_SECONDS if state is ReplicaState.READY else _RECOVERY_POLL_SECONDS
+            )
+
+    async def _run_step(self) -> tuple[ReplicaState, str]:
+        exit_code = self._process.reap()
+        if exit_code is not None:
+            self._mark_stopped()
+            if exit_code >= 0 and not find_missing_resource(self._config):
+                self._watchdog.record_failure()
+        peers, status, archive = await asyncio.gather(
+            fetch_replica_reports(self._session, self._config.peers),
+            self._fetch_status(),
+            self._archiver.fetch_status(),
+        )
+        self.report = replace(
+            self.report,
+            position=await asyncio.to_thread(self._wal.read_position),
+            archive=archive,
+            peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
+            etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
+            etcd_database_bytes=status.db_size if status else 0,
+        )
+        if archive and archive.corrupt_read_time > self._process.start_time and self._process.is_running:
+            self._verifier.set_state(DatabaseState.DAMAGED)
+        was_running = self._process.is_running
+        await self._update_marker(peers)
+        await self._stop_if_stalled(peers)
+        if not self._process.is_running:
+            # A decision needs a position that was read after the exit.
+            return ReplicaState.WAITING, "etcd was stopped" if was_running else await self._start_if_safe(
+                peers
+            )
+        if status is None or not status.leader:
+            return ReplicaState.NO_QUORUM, ""
+        detail = (
+            await self._complete_catch_up(status, peers)
+            or await self._verifier.verify_database(self.report, peers)
+            or await self._find_stall(status)
+        )
+        if self.report.is_verified_voter:
+            await restore_peer_urls(self._etcd, self._config, peers)
+        return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
+
+    async def _find_stall(self, status: MemberStatus) -> str:
+        """Return why a verified voter cannot append or apply entries, or an empty string."""
+        if status.errors:
+            return (
+                f"etcd refuses writes until a majority of archivers run: {'; '.join(sorted(status.errors))}"
+            )
+        assert self.report.archive is not None
+        return self._archive_watchdog.find_delay(self.report.archive, await CommitLog(self._etcd).read_head())
+
+    def _mark_stopped(self) -> None:
+        self._wal = WalReader(self._config.etcd_path)
+        self._is_identity_adopted = False
+        self.report = replace(
+            self.report,
+            etcd_role=EtcdRole.STOPPED,
+            state=ReplicaState.WAITING,
+            database_state=DatabaseState.UNVERIFIED,
+        )
+
+    async def _fetch_status(self) -> MemberStatus | None:
+        try:
+            return await self._etcd.get_status() if self._process.is_running else None
+        except EtcdError:
+            return None
+
+    async def _update_marker(self, peers: Sequence[ReplicaReport]) -> None:
+        """Record everyone's progress and any defect of the local disk, and stop a defective member."""
+        saved = self._markers.load_marker()
+        known = self.report.marker
+        is_disk_replaced = saved.disk_id != known.disk_id and self._marker_save_time > -float("inf")
+        marker = saved if is_disk_replaced else known
+        marker = replace(marker, progress=merge_progress([self.report, *peers]))
+        defect = marker.defect or await self._find_runtime_defect(peers)
+        if not self._process.is_running:
+            defect = defect or find_defect(replace(self.report, marker=marker), peers)
+        marker = replace(marker, defect=defect)
+        self.report = replace(self.report, marker=marker)
+        if marker.defect and self._process.is_running:
+            await self._stop_process()
+        is_due = time.monotonic() - self._marker_save_time >= _MARKER_INTERVAL_SECONDS
+        if marker != saved and (is_due or is_disk_replaced or marker.defect != saved.defect):
+            # Without a newer marker the old one stays valid. etcd starts only after a successful save.
+            with contextlib.suppress(OSError):
+                await self._save_marker(marker)
+
+    async def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
+        """Return evidence of corruption, but only while the others can replace this member.
+
+        A cause that all replicas share, such as a broken etcd release, must not discredit all disks.
+        """
+        if not self._can_be_replaced(peers):
+            return ""
+        if self._watchdog.fails_repeatedly and not self._process.is_running:
+            return "" if await self._find_external_fault(peers) else "etcd exits or hangs repeatedly"
+        return "etcd's database is damaged" if self._verifier.state is DatabaseState.DAMAGED else ""
+
+    async def _find_external_fault(self, peers: Sequence[ReplicaReport]) -> str:
+        """Return why etcd would fail whatever its directory holds, or an empty string."""
+        if time.monotonic() < self._probe_time:
+            return self._external_fault
+        fault = find_missing_resource(self._config) or await find_version_conflict(
+            self._binary, self._config, self._session, peers
+        )
+        if not fault and (self._watchdog.fails_repeatedly or self._external_fault):
+            fault = await find_installation_fault(self._binary, self._config, self._session)
+        if fault:
+            self._watchdog.clear_failures()
+            self._probe_time = time.monotonic() + _PROBE_INTERVAL_SECONDS
+        self._external_fault = fault
+        return fault
+
+    def _can_be_replaced(self, peers: Sequence[ReplicaReport]) -> bool:
+        has_quorum = sum(peer.has_quorum for peer in peers) >= self._config.majority_count
+        return has_quorum and any(peer.is_verified_voter for peer in peers)
+
+    async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
+        if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers)):
+            logger.warning("stopping etcd: it has not joined the others' service in time")
+            peer_url = self._config.format_local_url(self._config.address.etcd_peer_port)
+            is_responsive = await fetch_cluster_version(self._session, peer_url) is not None
+            self._watchdog.record_stall(self.report, is_responsive)
+            await self._stop_process()
+
+    async def _stop_process(self) -> None:
+        await self._process.stop()
+        self._mark_stopped()
+
+    async def _save_marker(self, marker: Marker) -> None:
+        await asyncio.to_thread(self._markers.save_marker, marker)
+        self._marker_save_time = time.monotonic()
+        self.report = replace(self.report, marker=marker)
+
+    async def _start_if_safe(self, peers: Sequence[ReplicaReport]) -> str:
+        """Start etcd if that cannot lose a committed entry. Return the reason for the decision."""
+        action, reason = decide_start(self.report, peers, len(self._config.replicas))
+        if action is Action.WAIT:
+            return find_missing_resource(self._config) or reason
+        if fault := await self._find_external_fault(peers):
+            return fault
+        if self._watchdog.fails_repeatedly and action is Action.RESUME:
+            reason = f"{self._binary} exits repeatedly, as it does after a downgrade; see the replica's log"
+        if not self._process.may_start:
+            return reason
+        marker = replace(self.report.marker, defect="")
+        cluster_state: Literal["new", "existing"] = "existing"
+        peer_urls = {replica.name: format_peer_url(replica) for replica in self._config.replicas}
+        if action is Action.CREATE:
+            cluster_state = "new"
+            reports = [self.report, *peers]
+            known_ids = [disk_id for report in reports for disk_id in report.marker.founding_disk_ids]
+            disk_ids = known_ids if marker.disk_id in known_ids else [r.marker.disk_id for r in reports]
+            marker = replace(marker, founding_disk_ids=sorted(set(disk_ids)))
+        elif action is Action.REJOIN:
+            etcd = self._connect_to_quorum(peers)
+            await replace_unresolvable_urls(etcd, self._config, peers)
+            peer_urls = await add_new_identity(etcd, self._config, [peer.name for peer in peers])
+            self._watchdog.clear_failures()
+            marker = replace(marker, founding_disk_ids=[])
+        if action is not Action.RESUME:
+            self.report = replace(self.report, position=None)
+            await asyncio.to_thread(self._delete_member_directory)
+        await self._save_marker(marker)
+        self._catch_up_index = max(
+            (progress.commit_index for progress in marker.progress.values()), default=0
+        )
+        self._wal = WalReader(self._config.etcd_path)
+        command = build_etcd_command(self._binary, self._config, cluster_state, peer_urls)
+        self._verifier.set_state(DatabaseState.UNVERIFIED)
+        self._process.start(command, build_etcd_environment())
+        return f"starting etcd with action={action.value}: {reason}"
+
+    def _delete_member_directory(self) -> None:
+        """The rename is atomic, so a crash cannot leave a partial directory that passes for a whole one."""
+        member_path = self._config.etcd_path / "member"
+        discarded_path = member_path.with_name("discarded")
+        shutil.rmtree(discarded_path, ignore_errors=True)
+        if member_path.exists():
+            shutil.rmtree(member_path.rename(discarded_path))
+
+    def _connect_to_quorum(self, peers: Sequence[ReplicaReport]) -> EtcdClient:
+        """Return a client for the leader if it is reachable, otherwise for another voter."""
+        voters = [report for report in (self.report, *peers) if report.has_quorum]
+        if not voters:
+            raise EtcdError("no reachable etcd member has a quorum")
+        name = max(voters, key=lambda report: report.etcd_role is EtcdRole.LEADER).name
+        if name == self._config.name:
+            return self._etcd
+        return create_etcd_client(next(p for p in self._config.peers if p.name == name), self._session)
+
+    async def _complete_catch_up(self, status: MemberStatus, peers: Sequence[ReplicaReport]) -> str:
+        """Promote a non-voter that has caught up. Return what is still missing, or an empty string."""
+        if gap := find_archive_gap(self.report, peers):
+            return gap
+        if self.report.position is None or self.report.position.commit_index < self._catch_up_index:
+            return f"replicating the log up to commit_index={self._catch_up_index}"
+        while not self._is_identity_adopted:
+            etcd = self._connect_to_quorum(peers)
+            self._is_identity_adopted = await adopt_identity(etcd, self._config, status.header.member_id)
+        return "becoming a voter" if status.is_learner else ""

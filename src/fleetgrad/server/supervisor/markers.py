@@ -1,0 +1,86 @@
+"""The supervisor's durable record of what this replica's etcd disk must contain.
+
+A copy cannot preserve a file's ctime. Each save touches one of two sentinel files in the etcd directory, in
+turn, and records its ctime. So a directory that was restored from a copy no longer matches its own marker.
+"""
+
+import secrets
+import zlib
+from typing import Literal
+
+import msgspec
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.files import sync_path, write_file_durably
+
+_SENTINEL_NAMES = ("sentinel-0", "sentinel-1")
+
+
+class RaftProgress(msgspec.Struct, frozen=True):
+    """A Raft term and commit index that a replica is known to have synced to disk."""
+
+    term: int = 0
+    commit_index: int = 0
+
+    def merge(self, other: "RaftProgress") -> "RaftProgress":
+        return RaftProgress(max(self.term, other.term), max(self.commit_index, other.commit_index))
+
+
+class Marker(msgspec.Struct, frozen=True):
+    disk_id: str = msgspec.field(default_factory=lambda: secrets.token_hex(8))
+    """Changes whenever the data directory is found empty or restored."""
+    defect: str = ""
+    """Why the etcd directory must not vote. It stays set until the member is replaced or reinstated."""
+    progress: dict[str, RaftProgress] = {}
+    """The highest progress seen for each replica, including this one."""
+    founding_disk_ids: list[str] = []
+    """The disks that were present when the cluster was created."""
+
+
+class _MarkerFile(msgspec.Struct):
+    format_version: Literal[1]
+    marker: Marker
+    sentinel_name: str
+    sentinel_ctime_ns: int
+    marker_checksum: int
+    """Peers copy `progress` and keep the maximum, so a corrupt value must not be loaded."""
+
+
+def _compute_checksum(marker: Marker) -> int:
+    return zlib.crc32(msgspec.json.encode(marker))
+
+
+class MarkerStore:
+    def __init__(self, config: ReplicaConfig) -> None:
+        self._path = config.data_path / "marker.json"
+        self._etcd_path = config.etcd_path
+
+    def load_marker(self) -> Marker:
+        """Return the saved marker, with a new `disk_id` and a `defect` if the disk does not match it."""
+        if (saved := self._read_file()) is None:
+            return Marker(defect=f"{self._path.name} is missing or unreadable")
+        sentinel_path = self._etcd_path / saved.sentinel_name
+        if sentinel_path.exists() and sentinel_path.stat().st_ctime_ns == saved.sentinel_ctime_ns:
+            return saved.marker
+        return Marker(defect="the etcd directory was copied or replaced", progress=saved.marker.progress)
+
+    def save_marker(self, marker: Marker) -> None:
+        """A crash or a full disk at any point leaves either the old or the new marker valid."""
+        self._etcd_path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        saved = self._read_file()
+        sentinel_name = _SENTINEL_NAMES[bool(saved and saved.sentinel_name == _SENTINEL_NAMES[0])]
+        sentinel_path = self._etcd_path / sentinel_name
+        sentinel_path.touch()
+        sync_path(sentinel_path)
+        sync_path(self._etcd_path)
+        saved = _MarkerFile(
+            1, marker, sentinel_path.name, sentinel_path.stat().st_ctime_ns, _compute_checksum(marker)
+        )
+        write_file_durably(self._path, msgspec.json.encode(saved))
+
+    def _read_file(self) -> _MarkerFile | None:
+        try:
+            saved = msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return None
+        return saved if saved.marker_checksum == _compute_checksum(saved.marker) else None

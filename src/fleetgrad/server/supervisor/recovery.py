@@ -1,0 +1,136 @@
+"""Deciding how a stopped etcd member may start. Pure functions of the supervisors' reports.
+
+Raft assumes that a voter never forgets what it acknowledged. A member that returns with an old or empty
+disk breaks that assumption, and can elect a leader that lacks a committed entry. So a member resumes voting
+only if nothing contradicts its disk. docs/recovery.md gives the rules; journal/recovery.md gives the reasons.
+"""
+
+import enum
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from fleetgrad.server.supervisor.markers import RaftProgress
+from fleetgrad.server.supervisor.reports import ReplicaReport
+
+
+class Action(enum.Enum):
+    WAIT = "wait"
+    CREATE = "create"
+    """Start as a founding member of a new etcd cluster."""
+    RESUME = "resume"
+    """Start from the existing directory, under the existing identity."""
+    REJOIN = "rejoin"
+    """Discard the directory, and join as a non-voting member under a new identity."""
+
+
+class StartDecision(NamedTuple):
+    action: Action
+    reason: str
+
+
+def merge_progress(reports: Sequence[ReplicaReport]) -> dict[str, RaftProgress]:
+    """Return the highest progress that any report shows for each replica."""
+    merged: dict[str, RaftProgress] = {}
+    for report in reports:
+        observations = list(report.marker.progress.items())
+        if report.position is not None:
+            observations.append(
+                (report.name, RaftProgress(report.position.term, report.position.commit_index))
+            )
+        for name, progress in observations:
+            merged[name] = progress.merge(merged.get(name, progress))
+    return merged
+
+
+def find_defect(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
+    """Return why the stopped member's directory must not vote, or an empty string."""
+    if own.position is None:
+        return "the etcd directory is empty"
+    if own.marker.defect:
+        return own.marker.defect
+    recorded = merge_progress([own, *peers])[own.name]
+    if recorded != RaftProgress(own.position.term, own.position.commit_index):
+        return (
+            f"the etcd directory is old: it has term={own.position.term} and "
+            f"commit_index={own.position.commit_index}, but had term={recorded.term} and "
+            f"commit_index={recorded.commit_index}"
+        )
+    return ""
+
+
+def find_archive_gap(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
+    """Return why the replica must not vote until its archive is repaired, or an empty string."""
+    if own.archive is None:
+        return "the archiver is starting, or copying a peer's archive"
+    trim_index = max(report.archive.trim_index for report in (own, *peers) if report.archive)
+    if own.archive.head_index < max(trim_index, 1):
+        return f"repairing the archive: head_index={own.archive.head_index}, trim_index={trim_index}"
+    return ""
+
+
+def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> StartDecision:
+    """Decide for the stopped member of `own`, given the reports of the peers that answered."""
+    reports = [own, *peers]
+    if len(reports) <= replica_count // 2:
+        return StartDecision(
+            Action.WAIT, f"{len(reports)} of {replica_count} replicas answer; a majority must"
+        )
+    if gap := find_archive_gap(own, peers):
+        return StartDecision(Action.WAIT, gap)
+    defect = find_defect(own, peers)
+    if not defect:
+        return StartDecision(Action.RESUME, "the etcd directory agrees with every record")
+    progress = merge_progress(reports)
+    if own.name not in progress and any(own.marker.disk_id in r.marker.founding_disk_ids for r in reports):
+        return StartDecision(Action.CREATE, "this disk is a founding member")
+    if any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers):
+        # A replaced machine that returns must not evict its replacement.
+        return StartDecision(Action.WAIT, f"{defect}; the peers reach another machine as {own.name}")
+    if any(peer.has_quorum for peer in peers):
+        return StartDecision(Action.REJOIN, defect)
+    if len(reports) < replica_count:
+        return StartDecision(
+            Action.WAIT, f"{defect}; the other replicas must form a quorum, or all must answer"
+        )
+    if not progress:
+        return _decide_creation(reports)
+    return _decide_reinstatement(own, reports, defect, max(p.commit_index for p in progress.values()))
+
+
+def _decide_creation(reports: Sequence[ReplicaReport]) -> StartDecision:
+    """All replicas answer, and none knows of an earlier etcd cluster."""
+    if len({report.archive.head_hash if report.archive else None for report in reports}) > 1:
+        return StartDecision(Action.WAIT, "a new cluster needs the same archive on every replica")
+    return StartDecision(Action.CREATE, "all replicas are new")
+
+
+def _decide_reinstatement(
+    own: ReplicaReport, reports: Sequence[ReplicaReport], defect: str, recorded_commit_index: int
+) -> StartDecision:
+    """All replicas answer, but too few of their disks may be trusted to form a quorum.
+
+    Suspect disks are reinstated one at a time, highest log first, until exactly a majority may run. Every
+    election then needs the vote of the highest log, which holds each committed entry that is on any disk.
+    """
+    majority_count = len(reports) // 2 + 1
+    last_entries = {report.name: report.position.last_entry for report in reports if report.position}
+    suspects = [r.name for r in reports if r.position and (r.marker.defect or r.name == own.name)]
+    if len(last_entries) - len(suspects) >= majority_count:
+        return StartDecision(Action.WAIT, f"{defect}; the other replicas must form a quorum")
+    if len(last_entries) < majority_count:
+        return StartDecision(
+            Action.WAIT,
+            f"only {len(last_entries)} of {len(reports)} replicas have an etcd directory; "
+            "restore the cluster from an archive (docs/recovery.md)",
+        )
+    _, last_index = max(last_entries.values())
+    if last_index < recorded_commit_index:
+        return StartDecision(
+            Action.WAIT,
+            f"the highest log ends at index={last_index}, but commit_index={recorded_commit_index} was "
+            "recorded; restore the cluster from an archive (docs/recovery.md)",
+        )
+    next_name = max(suspects, key=lambda name: (last_entries[name], name))
+    if next_name != own.name:
+        return StartDecision(Action.WAIT, f"{defect}; {next_name} has a higher log and starts first")
+    return StartDecision(Action.RESUME, f"{defect}, but no quorum exists and this is the highest stopped log")

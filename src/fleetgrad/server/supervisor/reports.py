@@ -1,0 +1,111 @@
+"""What a supervisor tells its peers and the admin server about its replica."""
+
+import asyncio
+import enum
+from collections.abc import Sequence
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
+from fleetgrad.server.archiver.client import ArchiveStatus
+from fleetgrad.server.connections import fetch_document
+from fleetgrad.server.supervisor.markers import Marker
+from fleetgrad.storage.etcd_wal import LogPosition
+
+REPORT_PATH = "/v1/report"
+
+
+class ReplicaState(enum.StrEnum):
+    WAITING = "waiting"
+    """etcd is stopped. `detail` says what must happen first."""
+    CATCHING_UP = "catching_up"
+    """etcd is a non-voter or is not verified, or the archive is behind the trimmed log."""
+    NO_QUORUM = "no_quorum"
+    """etcd runs, but is not in contact with a majority."""
+    READY = "ready"
+
+
+class EtcdRole(enum.StrEnum):
+    STOPPED = "stopped"
+    DISCONNECTED = "disconnected"
+    NON_VOTER = "non_voter"
+    FOLLOWER = "follower"
+    LEADER = "leader"
+
+
+class DatabaseState(enum.StrEnum):
+    """What is known about the key-value database of the running etcd process."""
+
+    UNVERIFIED = "unverified"
+    VERIFIED = "verified"
+    DAMAGED = "damaged"
+    BEHIND_ARCHIVE = "behind_archive"
+    """A majority agrees with it, yet it lacks entries that an archive has."""
+
+
+class ProcessReport(msgspec.Struct, frozen=True):
+    pid: int | None
+    start_count: int
+    is_failing: bool = False
+    """Its recent starts ended with an error within seconds."""
+
+
+class ReplicaReport(msgspec.Struct, frozen=True):
+    name: str
+    marker: Marker
+    position: LogPosition | None = None
+    """None if the etcd directory has no write-ahead log."""
+    archive: ArchiveStatus | None = None
+    """None if the archiver does not answer."""
+    etcd_role: EtcdRole = EtcdRole.STOPPED
+    database_state: DatabaseState = DatabaseState.UNVERIFIED
+    etcd_database_bytes: int = 0
+    state: ReplicaState = ReplicaState.WAITING
+    detail: str = ""
+    peer_disk_ids: dict[str, str] = {}
+    """The `disk_id` that answered this supervisor at each peer's configured address."""
+    processes: dict[str, ProcessReport] = {}
+    disk_sync_seconds: float | None = None
+    release: str = ""
+    """Empty before release 0.5.0."""
+    job_problem: str = ""
+    """Why this replica neither steps nor evaluates."""
+
+    @property
+    def process_problem(self) -> str:
+        """Names the processes that cannot start. Empty if there are none."""
+        names = [name for name, process in self.processes.items() if process.is_failing]
+        return f"process={','.join(names)} exits repeatedly; see the replica's log" if names else ""
+
+    @property
+    def has_quorum(self) -> bool:
+        return self.etcd_role in (EtcdRole.FOLLOWER, EtcdRole.LEADER)
+
+    @property
+    def is_verified_voter(self) -> bool:
+        return self.has_quorum and self.database_state is DatabaseState.VERIFIED
+
+
+def get_job_problem_path(config: ReplicaConfig) -> Path:
+    """The learner writes this file while it cannot run the committed job."""
+    return config.data_path / "job-problem"
+
+
+def read_job_problem(config: ReplicaConfig) -> str:
+    try:
+        return get_job_problem_path(config).read_text()
+    except FileNotFoundError:
+        return ""
+
+
+async def fetch_replica_reports(
+    session: aiohttp.ClientSession, replicas: Sequence[ReplicaAddress], timeout_seconds: float = 1.0
+) -> list[ReplicaReport]:
+    """Return the reports of the supervisors that answer in time. `session` needs a replica's certificate."""
+    urls = [replica.format_url(replica.supervisor_port) + REPORT_PATH for replica in replicas]
+    reports = await asyncio.gather(
+        *(fetch_document(session, url, ReplicaReport, timeout_seconds) for url in urls)
+    )
+    return [r for r, replica in zip(reports, replicas, strict=True) if r and r.name == replica.name]

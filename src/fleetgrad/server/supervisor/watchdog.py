@@ -1,0 +1,71 @@
+"""Noticing that an etcd member crashes repeatedly or makes no progress, or that the archive makes none."""
+
+import time
+
+from fleetgrad.server.archiver.client import ArchiveStatus
+from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
+
+_FAILURE_WINDOW_SECONDS = 300.0
+_MAX_FAILURE_COUNT = 2
+_STALL_TIMEOUT_SECONDS = 15.0
+_MAX_ARCHIVE_DELAY_SECONDS = 3.0
+
+
+def _get_commit_index(report: ReplicaReport) -> int:
+    return report.position.commit_index if report.position else 0
+
+
+class ArchiveWatchdog:
+    def __init__(self) -> None:
+        self._expected_index = 0
+        self._deadline = 0.0
+
+    def find_delay(self, archive: ArchiveStatus, head_index: int) -> str:
+        """Return why `archive` lacks an entry that has been in the log for seconds, or an empty string."""
+        if archive.head_index >= min(self._expected_index, head_index):
+            self._expected_index, self._deadline = head_index, time.monotonic() + _MAX_ARCHIVE_DELAY_SECONDS
+        if time.monotonic() < self._deadline:
+            return ""
+        return archive.error or f"the archive has not reached index={self._expected_index} of the log"
+
+
+class Watchdog:
+    def __init__(self) -> None:
+        self._failure_times: list[float] = []
+        self._stall_start: tuple[float, int] | None = None
+        self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
+
+    @property
+    def fails_repeatedly(self) -> bool:
+        return len(self._list_recent_failures()) >= _MAX_FAILURE_COUNT
+
+    def _list_recent_failures(self) -> list[float]:
+        return [t for t in self._failure_times if time.monotonic() - t < _FAILURE_WINDOW_SECONDS]
+
+    def record_failure(self) -> None:
+        self._failure_times = [*self._list_recent_failures(), time.monotonic()]
+
+    def clear_failures(self) -> None:
+        self._failure_times = []
+
+    def detect_stall(self, own: ReplicaReport, peers_can_serve: bool) -> bool:
+        """Return whether the member has stayed out of service for too long while the others are in it."""
+        if own.is_verified_voter:
+            self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
+        is_stalled = own.etcd_role is EtcdRole.DISCONNECTED or (
+            own.has_quorum and own.database_state is DatabaseState.UNVERIFIED
+        )
+        if not (is_stalled and peers_can_serve):
+            self._stall_start = None
+            return False
+        self._stall_start = self._stall_start or (time.monotonic(), _get_commit_index(own))
+        return time.monotonic() - self._stall_start[0] > self._stall_timeout_seconds
+
+    def record_stall(self, own: ReplicaReport, is_responsive: bool) -> None:
+        """Count a stall against the disk, unless a partition or a slow snapshot transfer explains it."""
+        assert self._stall_start is not None
+        if is_responsive and _get_commit_index(own) == self._stall_start[1]:
+            self._stall_timeout_seconds *= 2
+        else:
+            self.record_failure()
+        self._stall_start = None
