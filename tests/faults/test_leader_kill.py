@@ -1,7 +1,7 @@
 import pytest
 
+from fleetgrad.bench.testbed.cluster import create_load_scenario, open_testbed
 from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.simulation.faults.live.testbed import create_load_scenario, open_testbed
 
 
 @pytest.mark.cluster

@@ -3,15 +3,18 @@
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+
+ROOT = Path(__file__).parents[2]
 
 pytestmark = [pytest.mark.fault, pytest.mark.campaign, pytest.mark.timeout(3600)]
 
 
 def assert_campaign_passes(directory, *arguments):
-    command = [sys.executable, "-m", "fleetgrad.simulation.faults.live", directory / "campaign", *arguments]
-    result = subprocess.run([*command, "--agent-count", "300"], capture_output=True, text=True)
+    command = [sys.executable, "-m", "tests.faults.live", directory / "campaign", *arguments]
+    result = subprocess.run([*command, "--agent-count", "300"], cwd=ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr + result.stdout
     check = json.loads(result.stdout)["check"]
     assert check["violation_count"] == 0

@@ -1,6 +1,6 @@
 import pytest
 
-from fleetgrad.simulation.faults.model.schedule import run_fault_schedule
+from tests.faults.model.schedule import run_fault_schedule
 
 SEEDS_PER_TEST = 100
 

@@ -7,9 +7,9 @@ from fleetgrad.coordinator import commit, rounds
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import PendingSubmissions
 from fleetgrad.protocol.messages import Outcome, OutcomeCode
-from fleetgrad.simulation.faults.model.schedule import run_fault_schedule
 from fleetgrad.storage import archive_schema
 from fleetgrad.storage.archive import Archive
+from tests.faults.model.schedule import run_fault_schedule
 
 MAX_SEED_COUNT = 40
 

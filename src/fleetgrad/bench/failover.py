@@ -11,13 +11,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from fleetgrad.bench.testbed.cluster import LivenessError, Testbed, open_testbed, wait_until
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, Scenario
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.server.round_clock import get_round_wall_seconds
-from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, open_testbed, wait_until
 from fleetgrad.simulation.history.events import RequestSent
 from fleetgrad.simulation.history.files import list_history_files, read_client_history
 from fleetgrad.simulation.shard import format_member_name

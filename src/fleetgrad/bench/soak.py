@@ -16,12 +16,12 @@ from typing import Any
 
 from fleetgrad.bench.soak_study.readers import READER_COUNT, run_readers
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
+from fleetgrad.bench.testbed.clients import enrol_identities
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.connections import open_commit_log
-from fleetgrad.simulation.faults.live.clients import enrol_identities
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import CommitLog, NoQuorumError
 

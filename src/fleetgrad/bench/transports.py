@@ -11,10 +11,10 @@ from typing import Any, NamedTuple
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.bench.controllers.fleet import AgentLog, SmallFleet, create_small_fleet_config
 from fleetgrad.bench.controllers.tunnel import LOCAL_HOST, Tunnel, TunnelLink
+from fleetgrad.bench.testbed.namespaces import enter_sandbox
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.simulation.faults.live.sandbox import enter_sandbox
 
 _CONDITIONS = list(itertools.product(("udp", "http"), (0.5, 10.0, 50.0, 100.0), (0.0, 0.1)))
 _AGENTS_PER_CONDITION = 6

@@ -11,10 +11,10 @@ from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.store import Document
 from fleetgrad.policy.quantizer import get_encoded_size
-from fleetgrad.simulation.faults.hostile import HostileClient
-from fleetgrad.simulation.faults.model.replicas import ModelReplica
-from fleetgrad.simulation.faults.model.world import World
 from fleetgrad.simulation.history.recorder import EventListener
+from fleetgrad.simulation.hostile_client import HostileClient
+from tests.faults.model.replicas import ModelReplica
+from tests.faults.model.world import World
 
 
 class _MemoryStore:

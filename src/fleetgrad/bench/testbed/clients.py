@@ -17,8 +17,8 @@ from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, Refusal, RefusalReason, Reply
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.simulation.faults.hostile import HostileClient
 from fleetgrad.simulation.history.recorder import HistoryRecorder
+from fleetgrad.simulation.hostile_client import HostileClient
 
 _MAX_BURST_SECONDS = 0.1
 

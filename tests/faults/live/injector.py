@@ -15,12 +15,12 @@ from typing import Literal
 
 import psutil
 
+from fleetgrad.bench.testbed.cluster import LivenessError, Testbed, wait_until
 from fleetgrad.protocol.messages import Refusal, RefusalReason
 from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.server.supervisor.processes import create_parent_death_hook
-from fleetgrad.simulation.faults.live.failpoints import STAGES, Failpoints
-from fleetgrad.simulation.faults.live.sandbox import Sandbox
-from fleetgrad.simulation.faults.live.testbed import LivenessError, Testbed, wait_until
+from tests.faults.live.failpoints import STAGES, Failpoints
+from tests.faults.live.sandbox import Sandbox
 
 REFUSAL_TIMEOUT_SECONDS = 5.0
 _REFUSAL_PROBE_COUNT = 4

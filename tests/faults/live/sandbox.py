@@ -4,18 +4,16 @@ Each replica has its own network namespace. The caller's namespace routes betwee
 """
 
 import contextlib
-import os
 import shutil
 import subprocess
-import sys
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+from fleetgrad.bench.testbed.namespaces import is_in_sandbox
 from fleetgrad.errors import FleetgradError
 
 _NETWORK = "192.0.2"
 """It is reserved for documentation, and the namespaces have no route to the outside."""
-_MARKER_VARIABLE = "FLEETGRAD_SANDBOX"
 _DISK_SIZE = "1g"
 
 
@@ -25,24 +23,9 @@ def _run_command(*command: str) -> None:
         raise FleetgradError(f"`{' '.join(command)}` failed: {result.stderr.strip()}")
 
 
-def enter_sandbox() -> None:
-    """Execute this program again in new user, network and mount namespaces, unless that has happened."""
-    if os.environ.get(_MARKER_VARIABLE) != str(os.getpid()):
-        command = [
-            "unshare",
-            "--user",
-            "--map-root-user",
-            "--net",
-            "--mount",
-            sys.executable,
-            *sys.orig_argv[1:],
-        ]
-        os.execvpe("unshare", command, {**os.environ, _MARKER_VARIABLE: str(os.getpid())})
-
-
 class Sandbox:
     def __init__(self, names: Sequence[str]) -> None:
-        if os.environ.get(_MARKER_VARIABLE) != str(os.getpid()):
+        if not is_in_sandbox():
             raise FleetgradError("call enter_sandbox() first: a Sandbox changes routes and mounts")
         self.hosts = {name: f"{_NETWORK}.{4 * index + 2}" for index, name in enumerate(names)}
         _run_command("mount", "-t", "tmpfs", "tmpfs", "/run")

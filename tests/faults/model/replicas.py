@@ -15,9 +15,9 @@ from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.protocol.messages import RefusalReason
-from fleetgrad.simulation.faults.model.world import ROUND_SECONDS, World
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
+from tests.faults.model.world import ROUND_SECONDS, World
 
 SERVER_PRIVATE_KEY = bytes(range(32))
 _TIMEOUT_SECONDS = 5.0

@@ -15,6 +15,7 @@ from typing import Any, Literal, NamedTuple
 
 _DIRECTORY_VARIABLE = "FLEETGRAD_FAILPOINT_DIRECTORY"
 _CLOCK_FILE = "clock-offset"
+_HOOK_SEARCH_PATHS = (Path(__file__).with_name("hook"), Path(__file__).parents[3])
 
 
 class Stage(NamedTuple):
@@ -51,7 +52,7 @@ class Failpoints:
         self.set_clock_offset(0.0)
 
     def build_command_prefix(self) -> list[str]:
-        search_paths = [str(Path(__file__).with_name("hook")), *filter(None, [os.environ.get("PYTHONPATH")])]
+        search_paths = [*map(str, _HOOK_SEARCH_PATHS), *filter(None, [os.environ.get("PYTHONPATH")])]
         return [
             "env",
             f"PYTHONPATH={os.pathsep.join(search_paths)}",

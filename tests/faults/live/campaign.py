@@ -10,21 +10,21 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.config.files import read_toml
-from fleetgrad.config.scenario import Scenario
-from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.simulation.faults.live.catalog import FAULTS
-from fleetgrad.simulation.faults.live.failpoints import Failpoints
-from fleetgrad.simulation.faults.live.injector import Injector
-from fleetgrad.simulation.faults.live.sandbox import Sandbox
-from fleetgrad.simulation.faults.live.testbed import (
+from fleetgrad.bench.testbed.cluster import (
     PROGRESS_TIMEOUT_SECONDS,
     create_load_scenario,
     open_testbed,
 )
+from fleetgrad.config.files import read_toml
+from fleetgrad.config.scenario import Scenario
+from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.history.findings import CheckReport
+from tests.faults.live.catalog import FAULTS
+from tests.faults.live.failpoints import Failpoints
+from tests.faults.live.injector import Injector
+from tests.faults.live.sandbox import Sandbox
 
 _RETAINED_ENTRY_COUNT = 4
 """So few that a replica that was away must repair its archive from a peer."""

@@ -10,12 +10,12 @@ from functools import partial
 from pathlib import Path
 from typing import get_args
 
+from fleetgrad.bench.testbed.cluster import LivenessError, wait_until
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.simulation.faults.live.failpoints import STAGES
-from fleetgrad.simulation.faults.live.injector import DiskLoss, Injector
-from fleetgrad.simulation.faults.live.testbed import LivenessError, wait_until
+from tests.faults.live.failpoints import STAGES
+from tests.faults.live.injector import DiskLoss, Injector
 
 PROCESS_NAMES = ("supervisor", "etcd", "archiver", "gateway-0", "learner", "admin")
 FLOOD_REQUESTS_PER_SECOND = 5000

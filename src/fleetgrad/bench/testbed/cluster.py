@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from fleetgrad.bench.testbed.clients import ClientGroup, enrol_identities
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, Scenario
@@ -24,7 +25,6 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import Reply
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.supervisor.processes import create_parent_death_hook
-from fleetgrad.simulation.faults.live.clients import ClientGroup, enrol_identities
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.history.findings import CheckReport
 from fleetgrad.storage.archive import Archive

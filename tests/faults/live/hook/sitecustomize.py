@@ -1,5 +1,5 @@
 """Python imports this at start-up in replicas that have this directory on their PYTHONPATH."""
 
-from fleetgrad.simulation.faults.live.failpoints import install_failpoints
+from tests.faults.live.failpoints import install_failpoints
 
 install_failpoints()

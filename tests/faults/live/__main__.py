@@ -9,10 +9,10 @@ from pathlib import Path
 
 import msgspec
 
+from fleetgrad.bench.testbed.namespaces import enter_sandbox
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.simulation.faults.live.campaign import plan_faults, run_campaign
-from fleetgrad.simulation.faults.live.sandbox import enter_sandbox
 from fleetgrad.storage.etcd_binary import find_etcd_binary
+from tests.faults.live.campaign import plan_faults, run_campaign
 
 
 def main() -> None:

@@ -26,15 +26,15 @@ from fleetgrad.coordinator.state import apply_entry, create_entry
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import Outcome, OutcomeCode, Submission
-from fleetgrad.simulation.faults.model.clients import HonestClient, HostileSender
-from fleetgrad.simulation.faults.model.replicas import SERVER_PRIVATE_KEY, ModelReplica
-from fleetgrad.simulation.faults.model.world import ROUND_SECONDS, FaultRates, World
 from fleetgrad.simulation.history.checker import check_events
 from fleetgrad.simulation.history.events import ClientEvent
 from fleetgrad.simulation.history.files import ClientHistory, ReplicaLog
 from fleetgrad.simulation.history.findings import CheckReport
 from fleetgrad.simulation.history.recorder import EventListener
 from fleetgrad.storage.archive import Archive
+from tests.faults.model.clients import HonestClient, HostileSender
+from tests.faults.model.replicas import SERVER_PRIVATE_KEY, ModelReplica
+from tests.faults.model.world import ROUND_SECONDS, FaultRates, World
 
 MAX_RECOVERY_ROUNDS = 120
 """One hour: the longest wait that the protocol tells an agent to keep."""

@@ -1,1 +1,0 @@
-"""Fault injection: into real processes in `live`, and into a deterministic model in `model`."""

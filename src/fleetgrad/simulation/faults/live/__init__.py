@@ -1,1 +1,0 @@
-"""Faults in a cluster of real processes under load. Run `python -m fleetgrad.simulation.faults.live`."""

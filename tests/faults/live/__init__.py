@@ -1,0 +1,1 @@
+"""Faults in a cluster of real processes under load. Run `python -m tests.faults.live`."""
