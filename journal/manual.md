@@ -146,3 +146,94 @@ The week of history is synthetic: 20,160 versions of 125 submissions from 20,000
 | `backup restore` | A week | 5.0 |
 
 Verifying, restoring, and the first and daily backup runs each grow by about 4 minutes per year of such history.
+
+## The policy of `murrow.toml` before 0.5.0
+
+The policy from `fleetgrad simulate scenarios/murrow.toml --output-directory run` (6 fleet hours, 20% adversaries,
+seed 0), trained in 41 core-minutes of an AMD EPYC virtual machine. The second command above evaluated `run/policy.safetensors`.
+
+| Metric | Policy | Thermostat | Pre-cooling | Perfect foresight | Policy − thermostat (95% interval) |
+|---|---|---|---|---|---|
+| Return | -2.78 | -4.30 | -2.91 | -2.50 | +1.52 (+1.43, +1.61) |
+| Cost | 2.45 | 3.23 | 2.66 | 2.34 | -0.78 (-0.82, -0.74) |
+| Energy, kWh | 18.45 | 16.61 | 18.90 | 18.10 | +1.84 (+1.74, +1.94) |
+| Peak, kW | 2.59 | 1.26 | 2.84 | 2.88 | +1.33 (+1.30, +1.37) |
+| Event, kW | 0.03 | 1.22 | 0.09 | 0.03 | -1.19 (-1.25, -1.13) |
+| Rebound, kW | 0.62 | 0.95 | 0.51 | 0.42 | -0.33 (-0.39, -0.28) |
+| Discomfort, K·h | 2.54 | 1.99 | 1.44 | 2.08 | +0.55 (+0.44, +0.66) |
+| Discomfort, 95th percentile | 7.53 | 3.75 | 4.43 | 6.76 | +3.78 (+3.47, +4.23) |
+
+The policy cuts cost by 24% and event load by 97%, and every building type gains over the thermostat. It uses 11%
+more energy, doubles each building's peak (the reward has no demand charge), and has 28% more discomfort. Its return is 4%
+better than tuned pre-cooling, which is still ahead on `glazed_studio`.
+
+## That policy in OCHRE
+
+examples/ochre/drive_house.py runs the ONNX export of that policy, with no
+retraining, on the three houses that ship with NREL's OCHRE 0.9.2. The run is continuous over 62 days of Denver's
+typical July and August, with the example tariff, ten events, constant occupancy and no heating. The thermostat is
+the best of six setpoints for each house in hindsight; the pre-cooling schedule is the fleet's, unchanged. Values are
+per day, and ± is one standard error over days. The run takes 15 core-minutes; the script's header shows how to install OCHRE.
+
+    fleetgrad policy export policy.onnx --weights run/policy.safetensors --scenario scenarios/murrow.toml
+    PYTHONPATH=src ../ochre-venv/bin/python examples/ochre/drive_house.py policy.onnx
+
+| House | Controller | Return − thermostat | Cost | kWh | Event kW | Discomfort, K·h |
+|---|---|---|---|---|---|---|
+| `bldg0112631-up00` | Thermostat, 25.5 °C | | 1.28 | 6.15 | 0.83 | 0.91 |
+| | Pre-cooling | +0.32 ± 0.09 | 1.15 | 6.56 | 0.05 | 1.78 |
+| | Policy | +0.02 ± 0.06 | 0.93 | 6.51 | 0.04 | 3.93 |
+| `bldg0112631-up11` | Thermostat, 25.5 °C | | 0.91 | 4.36 | 0.59 | 0.75 |
+| | Pre-cooling | +0.24 ± 0.07 | 0.83 | 4.93 | 0.00 | 1.28 |
+| | Policy | +0.14 ± 0.05 | 0.66 | 4.68 | 0.02 | 2.55 |
+| `BEopt_example` | Thermostat, 25.6 °C | | 0.04 | 0.17 | 0.02 | 2.99 |
+| | Pre-cooling | -0.18 ± 0.05 | 0.13 | 0.74 | 0.00 | 3.13 |
+| | Policy | -0.17 ± 0.04 | 0.10 | 0.85 | 0.00 | 3.22 |
+
+The load shift transfers, and most of the gain in return does not. In the two houses that need cooling, the policy
+cuts cost by 28% and event load by 95 to 97%, but with 3.4 to 4.3 times the discomfort. Its return is below the
+schedule's in both, and clearly above the thermostat's in only one. The third house needs almost no cooling, and any
+pre-cooling loses. Train on the buildings and climate that the policy will control.
+
+## FedPG-BR on CartPole before 0.5.0
+
+The paper reports a return near 500 on CartPole-v1 after about 1,000 episodes per agent, with ten agents of which three
+are Byzantine. `scenarios/cartpole.toml` is that experiment: 386 parameters and 16 episodes per gradient.
+
+Each cell has the return after 120 rounds and, in parentheses, the episodes per agent until the return first reached
+475. Both are ranges over seeds 9001 to 9003, which were not used for tuning. The return is that of the greedy policy
+over 20 episodes, measured every 4 rounds. A run takes 2 to 3 core-minutes of an AMD EPYC processor.
+
+| Attack | FedPG-BR | FedPG-BR without its filter | Default |
+|---|---|---|---|
+| `none` | 500 (448–832) | | 500 (128–256) |
+| `random_noise` | 500 (512–704) | 496–500 (1,536–1,728) | 500 (64–128) |
+| `stuck_actuator`, the paper's "random action" | 500 (512–832) | 500 (576–704) | 500 (64–192) |
+| `sign_flip` | 500 (640–704) | 9 (never) | 500 (64–320) |
+| `fedpg` | 500 (576–640) | 500 (512–960) | 500 (128–192) |
+
+```sh
+fleetgrad simulate scenarios/cartpole.toml --algorithm fedpg-br --attack sign_flip --seed 9001
+fleetgrad simulate scenarios/cartpole.toml --algorithm fedpg-br --attack sign_flip --seed 9001 --set fedpg_br.sigma=1e6
+fleetgrad simulate scenarios/cartpole.toml --attack sign_flip --seed 9001
+```
+
+FedPG-BR has the reference code's settings here, apart from σ, so this table checks the implementation and is no
+comparison of tuned speeds. Both algorithms also run episodes on the server, whose simulator is exact for CartPole.
+
+## The adversary bound under daily cycles and cut-offs
+
+This table is from 0.5.0, and the manual keeps only its two failing cases.
+
+`python experiments/fleet_cycles.py CASE` simulates the default fleet and its 600 adversaries with no filter, once per row:
+
+| Case | Rounds that commit | Versions over the bound; 1% is allowed |
+|---|---|---|
+| `day`: honest, 1,200 to 4,800 online; the same with `max_version_lag = 20` | 99.97% | |
+| `day_adversaries_stay` | 100% | 0.6% |
+| `abstention` for two hours, then attack | 99.4% | 0 |
+| `half_cut_off`: half of the honest agents, at once | 99.9% | 1.1% |
+| The same with 70%, at the limit of assumption 2 | 94% | 2.5% |
+| `most_cut_off`: 80% within six minutes | 3% after it begins | 0 |
+| `slowly_cut_off`: all, over five hours | Until none is left | **19%** |
+| `day_adversaries_at_night`: half of the night's fleet | 99.9% | **32%** |
