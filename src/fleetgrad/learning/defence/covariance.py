@@ -21,12 +21,13 @@ class Covariance:
         matrix: FloatArray = self.row_axes * (self._variances / (self._variances + RIDGE)) @ self.row_axes.T
         return matrix
 
-    def regress_labels(self, labels: FloatArray, ridge: float = RIDGE) -> FloatArray:
-        """Return (S + ridge I)^-1 deviations^T labels / n."""
+    def regress_labels(self, labels: FloatArray, min_ridge: float = 0) -> FloatArray:
+        """Return (S + ridge I)^-1 deviations^T labels / n, for the larger of RIDGE and `min_ridge`."""
+        ridge = max(RIDGE, min_ridge)
         coefficients = self.row_axes @ (labels @ self.row_axes / (self._variances + ridge))
         result: FloatArray = coefficients @ self._deviations / len(labels)
         return result
 
     def shrink_vector(self, vector: FloatArray) -> FloatArray:
         """Return ridge (S + ridge I)^-1 vector. The ridge exceeds the variance that a single row adds."""
-        return vector - self.regress_labels(self._deviations @ vector, max(RIDGE, 2 / len(self._deviations)))
+        return vector - self.regress_labels(self._deviations @ vector, 2 / len(self._deviations))

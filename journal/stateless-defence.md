@@ -1,0 +1,122 @@
+# A defence without memory
+
+## The problem
+
+Release 0.4.0 kept 0.87 of its gain under `ipm_noisy` on one seed, and 0.66 under `adaptive` with a failover every 30 minutes. It refused 61% to 90% of an honest
+minority, and it applied the noise of a faulty majority. It had five filters with per-agent state, a watchdog that undid two of them, and 62 constants. With pathwise
+gradients and the safe start, those filters refused 30% of an honest fleet.
+
+Figures below are returns over the thermostat's, on `murrow.toml` with a [192, 192] network, 250 rows a round and one seed, unless a line says otherwise.
+Version 0 has 1.30 and tuned pre-cooling 1.39. Differences under 0.02 are noise, and under 5% on the other tasks. Sections 1 to 4 used a synchronous harness without links,
+with true building models, for 300 to 360 versions. The others used `simulate`, for 1 to 1.5 hours. `experiments/defence_variants.py` runs the main alternatives on today's code.
+
+## 1. Honest learning hardly depends on the weights
+
+| Change | Return |
+|---|---|
+| Plain mean, one block per 120 versions | 1.598 |
+| One block per 60, 10, 1 versions | 1.624, 1.651, 1.652 |
+| No per-agent normalization; with it | 1.600; 1.596 |
+| Clipping at 1, 2, 8 medians | 1.600, 1.600, 1.601 |
+| 125 rows, not 250 | 1.598 |
+| `action_std` 0.07, 0.035, 0.02 | 1.600, 1.614, 1.614 |
+| Any of the weightings below, with no attack | 1.585 to 1.601 |
+
+A block is exhausted after about 20 versions, so rotation limited 0.4.0, not noise. The default is now 30, since 20 would bring the mean traffic near its limit.
+
+**Wrong guess:** that the per-agent normalization causes the losses, because it caps a hurt building's vote. Removing it gained 0.005 and made attacks far stronger, since
+adversaries then sit at the clipping radius: `decoys` went from 1.42 to -32 under the same rule. It stays. Since honest learning tolerates almost any weighting, the defence can afford to remove a third of the weight.
+
+## 2. First candidates
+
+| Rule | Honest | `decoys` | `ipm_noisy` | `min_max` | Harm to one type |
+|---|---|---|---|---|---|
+| Clipped mean | 1.60 | -31.9 | -6.9 | -5.6 | |
+| Pessimistic mean of any 80% | 1.60 | -0.62 | 1.46 | -0.38 | 0.98 |
+| Lower the rows that push along the recent displacement | 1.60 | 1.27 | 1.37 | 1.07 | |
+| The same on both sides | 1.59 | 1.25 | 0.87 | -1.26 | 1.18 |
+| Displacement whitened by the round's covariance | 1.60 | -32.0 | -8.9 | -11.7 | -4.9 |
+| Affine-invariant weights in the span of the displacements (normalized rows) | 1.58 | 0.92 | 1.48 | | -0.17 |
+
+One side beats two, because the group that is hurt keeps its vote. Whitening by the round's own covariance hides the adversaries. The pessimistic mean's guarantee is about the
+sample mean, and with as many dimensions as rows, adversaries satisfy it with the sample's noise.
+
+A likely reason for the unexplained fall of sample splitting in the earlier study: a majority vote on proposals has no potential function, so whoever makes the proposals can lead it anywhere. We did not test that.
+
+## 3. A regret bound, against weights
+
+The second design constrains the step: along the displacement from each earlier version, it may go only as far as the 80% of the rows that want it least agree. For concave returns that gives a regret
+bound against every earlier version, whatever proposes the step. It has the best theorem, and lost. All rows here are normalized, and all but the first two shrink the step by the round's covariance.
+
+| Rule | Honest | `cancellation` | `min_max` | `decoys` | Drift at 2.5 sigma | Harm to one type |
+|---|---|---|---|---|---|---|
+| Regret bound, no shrinkage | 1.61 | 1.31 | 1.17 | 1.52 | 1.59 | 0.93 |
+| Push weights, no shrinkage | 1.62 | 1.50 | 1.43 | 1.57 | 1.61 | 1.28 |
+| Regret bound | 1.63 | 1.31 | 1.27 | 1.55 | 1.62 | 1.19 |
+| Regret bound, CAF | 1.63 | 1.37 | 1.32 | 1.58 | 1.60 | 1.38 |
+| Regret bound, 0.4.0's collusion filter | 1.63 | 1.40 | 1.34 | 1.58 | 1.62 | 1.62 |
+| Push weights | 1.63 | 1.41 | 1.38 | 1.58 | 1.62 | 1.36 |
+| Push weights, CAF | 1.63 | 1.50 | 1.43 | 1.60 | 1.61 | 1.34 |
+| Push weights, collusion filter | 1.62 | 1.58 | 1.54 | 1.59 | 1.61 | 1.61 |
+
+A bound that gives the hurt a veto gives adversaries the same veto, and they hold the policy at version 0. Shrinkage also helps honest training (1.622 to 1.636), because it permits a step three times as long.
+
+## 4. Finding a coalition without taking honest groups
+
+A projection pursuit in the top principal components, with distances in standard deviations of the majority, repeated 0.4.0's failure: `ipm_noisy` fell to -1.18 without push weights and to 1.24 with them.
+Choosing the side of each test by the displacement cost honest runs 0.03 to 0.07 and helped nothing. On the three small tasks, that test took 73% of the weight of an honest round, and attacks kept as little as 0.15.
+
+We then recorded rounds under 11 attacks and compared 9 statistics on 6 searches. Each figure is the attack's median statistic over the 95% quantile of honest groups', so 1 is the limit of detection.
+
+| Search; statistic | `decoys` | `drift_minority` | `cancellation` | `min_max` |
+|---|---|---|---|---|
+| 32 components; distance in median deviations | 0.72 | 0.82 | 1.03 | 1.61 |
+| Ridge regression, fitted values; gap | 0.83 | 1.06 | 1.25 | 1.62 |
+| Ridge regression, leave-one-out; distance | 1.09 | 1.22 | 1.23 | 2.33 |
+| **Ridge regression, leave-one-out; gap** | 1.23 | 1.29 | 1.38 | 2.22 |
+
+Honest tails are heavy but continuous, so the gap separates better than the distance, and it needs no scale that adversaries could shrink. No statistic saw `drift`, `pinned` or `drift_cancelling`. Those are left to the push weights.
+
+Honest groups do have gaps when the policy serves them badly. What a group keeps was decided in three steps:
+
+| A separated group keeps | Evidence |
+|---|---|
+| Nothing | `ipm_noisy`: 1.38 on buildings, 5.1 of 14.6 on `inventory` |
+| The share of similar simulator members | 1.57 and 12.6. But an honest fifth that the simulator lacks got 2.3 of its 6.2, with no attack |
+| That, plus a weight of 0.2 | The fifth gets 6.1. But `harm_rarest_group` falls from 13.1 to 6.9 on `inventory` |
+| **That, plus 0.3 while the other rows do not oppose it** | 6.0 and 12.5 |
+
+Independent attacks then found that 13% of the rows pass a search for 14% to 28% (0.88 retained). A second search at half the size brought that attack from 1.51 to 1.59.
+
+## 5. How strong the push weights should be
+
+They trade two attacks against each other. Strong weights stop harm to a small group, but let adversaries who merely negate their gradients hold the policy back.
+
+| Limit of full weight | `valve`, negated (of 7.0) | `battery`, `drift_cancelling` (of 1.68) | Buildings, `harm_largest_group` |
+|---|---|---|---|
+| None | 6.9 | 1.02 | 1.04 |
+| 0.7 standard deviations | 4.9 | 1.59 | 1.48 |
+| 0.35 | 3.4 | 1.54 | 1.52 |
+| 0.5 median deviations, weights at least 0.3 | 5.3 | 1.52 | |
+| **The simulator's 85% quantile** | 6.8 | 1.55 | 1.50 |
+
+The simulator's quantile relaxes the limit exactly where the simulator agrees that the change is good.
+
+Adding unit noise to some of the simulator's states let the metric and the displacements see groups that the simulator lacks. `valve` under `harm_rarest_group` went from 3.1 to 6.6. It also replaces the metric repair,
+through which a noisy majority had inverted the filter: with a simulator of diversity 0.1, honest training reaches 1.61 even without it.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Add back what the weights remove from the simulator's own rows | Honest 1.54, not 1.60: it pulls towards the simulator's optimum |
+| A displacement on only the simulator episodes that lost return | `battery` under `harm_rarest_group` 1.05 to 1.45. Used alone, `valve` under `ipm_noisy` 4.5 to 6.9. But buildings lose 0.01 to 0.03 under every attack tried. The best next thing to try |
+| Clipping at three expected norms, softly | `year` under `variance_mimicry` 0.67 to 0.89; `valve` under `ipm_noisy` 5.9 to 3.5 |
+| Pessimism within the round, on top of the weights | No consistent gain |
+| Displacements of at most 16 versions | `drift_minority` 1.47, not 1.55 |
+| A mean over four quantiles of the base versions | Declaring the oldest version cost 0.04 of the retained gain; the median is used |
+
+## What cannot be fixed this way
+
+Under `harm_largest_group`, adversaries send the negated gradients of a type that is as numerous as they are. The round is then exactly symmetric, and that type stays near version 0.
+Where a type is smaller than the adversaries and absent from the simulator, nothing that the learner sees says which side is honest. The controller's own check is the remedy for the building, though not for the committed policy.
