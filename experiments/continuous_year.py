@@ -15,7 +15,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.weights import read_parameters
-from fleetgrad.reports.buildings import DayRecord
+from fleetgrad.reports.buildings import ControllerTrace
 from fleetgrad.reports.evaluation import create_controllers
 from fleetgrad.reports.fleet_load import continue_problem
 
@@ -32,7 +32,7 @@ for name, run_day in create_controllers(task, spec, read_parameters(spec, Path(s
     transitions, records = run_day(problems[-1]), []
     for problem in problems:
         transitions = run_day(continue_problem(problem, transitions))
-        records.append(DayRecord(problem, transitions))
+        records.append(ControllerTrace(problem, transitions))
     power = np.array([record.power for record in records])
     metrics = {
         "cost": (power * prices).sum(axis=1).mean(),

@@ -13,7 +13,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.heads import MEAN_LIMIT
-from fleetgrad.reports.buildings import DayRecord, compare_records
+from fleetgrad.reports.buildings import ControllerTrace, compare_records
 from fleetgrad.reports.evaluation import evaluate_policy, format_report
 from fleetgrad.reports.fleet_load import FleetLoad, simulate_fleet_load
 from fleetgrad.reports.plots import plot_report
@@ -58,7 +58,7 @@ def test_policy_that_copies_the_thermostat_differs_only_if_it_explores():
 def test_physical_metrics_add_up_to_the_return_and_select_the_right_hours():
     problem = TASK.create_problem("evaluation", INDEXES, INDEXES)
     transitions = problem.run_schedule(np.full((24, 1), 0.45))
-    record = DayRecord(problem, transitions)
+    record = ControllerTrace(problem, transitions)
     is_event = problem.days.events.is_active
     penalty = (problem.discomfort_prices * np.array([step.violation for step in transitions]) ** 2).sum(
         axis=0

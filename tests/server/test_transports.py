@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
-from fleetgrad.server.gateway.http import HttpTransport
+from fleetgrad.server.gateway.http import HttpListener
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
 from fleetgrad.server.gateway.udp import serve_udp
 from tests.server.harness import await_condition, find_free_port, run_in_background
@@ -40,7 +40,7 @@ class HttpServer:
 
     @contextlib.asynccontextmanager
     async def run_transport(self, max_connection_count=10, idle_timeout_seconds=600):
-        transport = HttpTransport(self._receive, max_connection_count, idle_timeout_seconds)
+        transport = HttpListener(self._receive, max_connection_count, idle_timeout_seconds)
         async with run_in_background(transport.serve_connections(HOST, self.port)):
             yield
             for writer in self._writers:

@@ -22,13 +22,13 @@ _MAX_MINUTES = 55
 """The meter forgets what is older than an hour."""
 
 
-class _Member(NamedTuple):
+class _LinkedRuntime(NamedTuple):
     runtime: AgentRuntime
     log: AgentLog
     link: TunnelLink
 
 
-def _summarize_members(members: list[_Member], hours: float) -> dict[str, Any]:
+def _summarize_members(members: list[_LinkedRuntime], hours: float) -> dict[str, Any]:
     packet_bytes = sum(member.link.client_bytes for member in members)
     request_count = sum(len(member.log.request_times) for member in members)
     return {
@@ -46,7 +46,9 @@ def run_transports_benchmark(minutes: float = 30.0) -> dict[str, Any]:
     if not 0 < minutes <= _MAX_MINUTES:
         raise InputError(f"minutes={minutes} is outside 0 to {_MAX_MINUTES}")
     enter_sandbox()
-    members: dict[tuple[str, float, float], list[_Member]] = {condition: [] for condition in _CONDITIONS}
+    members: dict[tuple[str, float, float], list[_LinkedRuntime]] = {
+        condition: [] for condition in _CONDITIONS
+    }
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as name, contextlib.ExitStack() as stack:
         directory, tunnel = Path(name), stack.enter_context(Tunnel())
         job = JobConfig(coordinator=create_small_fleet_config())
@@ -60,7 +62,7 @@ def run_transports_benchmark(minutes: float = 30.0) -> dict[str, Any]:
                 f"agent-{index}", tuple(replace(r, host=link.host) for r in fleet.replicas)
             )
             runtime = fleet.create_runtime(identity, transport=transport)
-            members[condition].append(_Member(runtime, fleet.logs[identity.name], link))
+            members[condition].append(_LinkedRuntime(runtime, fleet.logs[identity.name], link))
         for member in itertools.chain(*members.values()):
             stack.enter_context(member.runtime)
         time.sleep(60 * minutes)

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 
 import typer
 
-from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.deployment.addresses import plan_addresses, split_hosts
 from fleetgrad.errors import InputError
 
@@ -38,7 +38,7 @@ def _parse_address_options(
         int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
     ] = None,
     gateway_workers: GatewayWorkersOption = None,
-) -> list[ReplicaAddress]:
+) -> list[ReplicaEndpoints]:
     return plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
 
 

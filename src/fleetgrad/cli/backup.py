@@ -8,7 +8,7 @@ import typer
 
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, add_address_options
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.deployment import backup
 from fleetgrad.server.admin_client import AdminClient
 
@@ -30,7 +30,7 @@ def create_backup(
 @application.command("restore")
 @add_address_options
 def restore_backup(
-    addresses: list[ReplicaAddress],
+    addresses: list[ReplicaEndpoints],
     backup_directory: BackupArgument,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     # Off by default because every device must then be provisioned again. It makes a leaked server key

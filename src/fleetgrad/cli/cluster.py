@@ -19,7 +19,7 @@ from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import (
     DEFAULT_ELECTION_TIMEOUT_MS,
     ClusterLayout,
-    ReplicaAddress,
+    ReplicaEndpoints,
     load_administrator_config,
     load_replica_config,
 )
@@ -62,7 +62,7 @@ def _describe_cluster(layout: ClusterLayout) -> dict[str, Any]:
 @application.command("init")
 @add_address_options
 def initialize_cluster(
-    addresses: list[ReplicaAddress],
+    addresses: list[ReplicaEndpoints],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     scenario: ScenarioOption = None,
     overrides: OverridesOption = None,

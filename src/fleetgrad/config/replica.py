@@ -21,7 +21,7 @@ def format_url(host: str, port: int, scheme: str = "https") -> str:
     return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
 
 
-class ReplicaAddress(Section, frozen=True):
+class ReplicaEndpoints(Section, frozen=True):
     """The host and ports of one replica. All ports but the agents' and `metrics_port` use mutual TLS."""
 
     name: ReplicaName
@@ -47,7 +47,7 @@ class ReplicaConfig(Section, frozen=True):
     name: ReplicaName
     listen_host: str
     gateway_worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GATEWAY_WORKER_COUNT)]
-    replicas: tuple[ReplicaAddress, ...]
+    replicas: tuple[ReplicaEndpoints, ...]
     data_directory: str = "data"
     credentials_directory: str = "credentials"
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = DEFAULT_ELECTION_TIMEOUT_MS
@@ -69,11 +69,11 @@ class ReplicaConfig(Section, frozen=True):
             )
 
     @property
-    def address(self) -> ReplicaAddress:
+    def address(self) -> ReplicaEndpoints:
         return next(replica for replica in self.replicas if replica.name == self.name)
 
     @property
-    def peers(self) -> tuple[ReplicaAddress, ...]:
+    def peers(self) -> tuple[ReplicaEndpoints, ...]:
         return tuple(replica for replica in self.replicas if replica.name != self.name)
 
     @property
@@ -109,7 +109,7 @@ class ReplicaConfig(Section, frozen=True):
 class AdministratorConfig(Section, frozen=True):
     """The contents of `administrator.toml`."""
 
-    replicas: tuple[ReplicaAddress, ...]
+    replicas: tuple[ReplicaEndpoints, ...]
     credentials_directory: str = "credentials"
     format_version: Literal[1] = 1
 

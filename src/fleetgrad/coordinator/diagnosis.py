@@ -34,7 +34,7 @@ _RULES_BY_CODE = {
 }
 
 
-class Refusal(NamedTuple):
+class RowRefusal(NamedTuple):
     rule: str
     score: float | None = None
     """The measured value divided by the rule's bound. None for a rule that measures nothing."""
@@ -51,10 +51,10 @@ class Diagnosis(msgspec.Struct, frozen=True, array_like=True):
     statistics: bytes
     """One int8 array for each of `STATISTIC_NAMES`."""
 
-    def get_refusal(self, record_index: int) -> Refusal | None:
+    def get_refusal(self, record_index: int) -> RowRefusal | None:
         rule = self.rules[self.rule_indexes[record_index]]
         score = float(np.frombuffer(self.scores, "<f2")[record_index])
-        return Refusal(rule, None if math.isnan(score) else round(score, 3)) if rule else None
+        return RowRefusal(rule, None if math.isnan(score) else round(score, 3)) if rule else None
 
     def decode_statistics(self) -> FloatArray:
         """Return shape (records, statistics), with NaN for a submission that the learner did not see."""
@@ -97,15 +97,15 @@ def compute_row_statistics(rows: FloatArray) -> FloatArray:
     return statistics
 
 
-def _explain_refusal(state: State, candidate: Candidate, code: OutcomeCode) -> Refusal:
+def _explain_refusal(state: State, candidate: Candidate, code: OutcomeCode) -> RowRefusal:
     """Explain a submission that did not reach the learner."""
     if code != OutcomeCode.STALE:
-        return Refusal(_RULES_BY_CODE[code])
+        return RowRefusal(_RULES_BY_CODE[code])
     score = (state.version - candidate.base_version) / max(state.config.max_version_lag, 1)
     if candidate.base_version >= state.min_base_version:
-        return Refusal("inactive_block", score)
+        return RowRefusal("inactive_block", score)
     is_too_old = state.version - candidate.base_version > state.config.max_version_lag
-    return Refusal("version_lag" if is_too_old else "invalidated_version", score)
+    return RowRefusal("version_lag" if is_too_old else "invalidated_version", score)
 
 
 def encode_diagnosis(
@@ -134,7 +134,7 @@ def encode_diagnosis(
         if result is None or statistics[index, 0] == _ABSENT:
             refusal = _explain_refusal(state, candidate, code)
         else:
-            refusal = Refusal(
+            refusal = RowRefusal(
                 result.rule if code == OutcomeCode.FILTERED else "paused_round", row_scores[index]
             )
         rule_indexes[index], scores[index] = rules.setdefault(refusal.rule, len(rules)), refusal.score

@@ -8,7 +8,7 @@ import socket
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from fleetgrad.config.replica import MAX_GATEWAY_WORKER_COUNT, REPLICA_COUNTS, ReplicaAddress
+from fleetgrad.config.replica import MAX_GATEWAY_WORKER_COUNT, REPLICA_COUNTS, ReplicaEndpoints
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.sockets import LOOPBACK_HOST
 
@@ -47,7 +47,9 @@ def select_listen_host(host: str) -> str:
     return "::" if ":" in host else "0.0.0.0"
 
 
-def assign_addresses(hosts: Sequence[str], base_port: int, gateway_worker_count: int) -> list[ReplicaAddress]:
+def assign_addresses(
+    hosts: Sequence[str], base_port: int, gateway_worker_count: int
+) -> list[ReplicaEndpoints]:
     """Return one address per host. Replicas that share a host get consecutive port ranges."""
     if len(hosts) not in REPLICA_COUNTS:
         raise InputError(f"replica_count={len(hosts)} must be 3 or 5")
@@ -63,7 +65,7 @@ def assign_addresses(hosts: Sequence[str], base_port: int, gateway_worker_count:
         port = base_port + _PORTS_PER_REPLICA * hosts[:index].count(host)
         first_gateway_port = port + _FIXED_PORT_COUNT
         addresses.append(
-            ReplicaAddress(
+            ReplicaEndpoints(
                 name=f"replica-{index}",
                 host=host,
                 agent_udp_port=port,
@@ -113,7 +115,7 @@ def plan_addresses(
     replica_count: int | None = None,
     base_port: int | None = None,
     gateway_worker_count: int | None = None,
-) -> list[ReplicaAddress]:
+) -> list[ReplicaEndpoints]:
     """Apply the defaults of `cluster init`: three replicas, one gateway worker, free loopback ports."""
     worker_count = 1 if gateway_worker_count is None else gateway_worker_count
     if hosts is not None:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import hash_entry
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
@@ -50,7 +50,7 @@ class BackupReport(msgspec.Struct, frozen=True):
 class BackupSource(msgspec.Struct, frozen=True):
     """The cluster of the backup's last run."""
 
-    replicas: list[ReplicaAddress]
+    replicas: list[ReplicaEndpoints]
     replica_authority_pem: str
     receipts_directory: str
 

@@ -29,7 +29,7 @@ _AUTHORITY_KEY_USAGE = x509.KeyUsage(
 
 
 @dataclass(frozen=True)
-class Identity:
+class CertifiedKey:
     """A certificate and its private key."""
 
     certificate: x509.Certificate
@@ -52,8 +52,8 @@ class Identity:
 
 
 def _create_identity(
-    common_name: str, issuer: Identity | None, extensions: Sequence[x509.ExtensionType]
-) -> Identity:
+    common_name: str, issuer: CertifiedKey | None, extensions: Sequence[x509.ExtensionType]
+) -> CertifiedKey:
     """Create a key and its certificate. Without `issuer`, the result is a self-signed authority."""
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
     return _certify_key(ec.generate_private_key(ec.SECP256R1()), subject, issuer, extensions)
@@ -62,9 +62,9 @@ def _create_identity(
 def _certify_key(
     private_key: ec.EllipticCurvePrivateKey,
     subject: x509.Name,
-    issuer: Identity | None,
+    issuer: CertifiedKey | None,
     extensions: Sequence[x509.ExtensionType],
-) -> Identity:
+) -> CertifiedKey:
     signing_key = issuer.private_key if issuer else private_key
     is_authority = _AUTHORITY_KEY_USAGE in extensions
     builder = (
@@ -83,7 +83,7 @@ def _certify_key(
     )
     for extension in extensions:
         builder = builder.add_extension(extension, critical=False)
-    return Identity(builder.sign(signing_key, hashes.SHA256()), private_key)
+    return CertifiedKey(builder.sign(signing_key, hashes.SHA256()), private_key)
 
 
 def _parse_host(host: str) -> x509.GeneralName:
@@ -93,24 +93,24 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
-def create_authority(common_name: str) -> Identity:
+def create_authority(common_name: str) -> CertifiedKey:
     """The random suffix gives successive authorities distinct names, by which a verifier finds an issuer."""
     return _create_identity(f"{common_name} {secrets.token_hex(4)}", None, [_AUTHORITY_KEY_USAGE])
 
 
-def cross_sign_authority(authority: Identity, issuer: Identity) -> Identity:
+def cross_sign_authority(authority: CertifiedKey, issuer: CertifiedKey) -> CertifiedKey:
     """Return an intermediate certificate, with which those who trust only `issuer` accept `authority`."""
     return _certify_key(authority.private_key, authority.certificate.subject, issuer, [_AUTHORITY_KEY_USAGE])
 
 
-def issue_replica_identity(authority: Identity, name: str, host: str) -> Identity:
+def issue_replica_identity(authority: CertifiedKey, name: str, host: str) -> CertifiedKey:
     """Issue the certificate with which a replica both serves and connects. etcd peers verify `host`."""
     usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     hosts = dict.fromkeys([host, "localhost", "127.0.0.1", "::1"])
     return _create_identity(name, authority, [usage, x509.SubjectAlternativeName(map(_parse_host, hosts))])
 
 
-def issue_administrator_identity(authority: Identity) -> Identity:
+def issue_administrator_identity(authority: CertifiedKey) -> CertifiedKey:
     return _create_identity(
         "administrator", authority, [x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])]
     )

@@ -19,8 +19,8 @@ from fleetgrad.config.replica import (
     AgentEndpoint,
     ClusterLayout,
     Endpoints,
-    ReplicaAddress,
     ReplicaConfig,
+    ReplicaEndpoints,
     load_administrator_config,
     load_endpoints,
     load_replica_config,
@@ -48,7 +48,7 @@ from fleetgrad.storage.entry_store import GENESIS_INDEX
 def create_cluster(
     directory: Path,
     source: JobConfig | Path,
-    addresses: Sequence[ReplicaAddress],
+    addresses: Sequence[ReplicaEndpoints],
     server_private_key: bytes | None = None,
     election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
 ) -> ClusterLayout:
@@ -112,7 +112,7 @@ def check_existing_cluster(
 
 
 def _read_local_job(
-    layout: ClusterLayout, addresses: Sequence[ReplicaAddress]
+    layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints]
 ) -> tuple[Job, PolicySpec, list[CoordinatorConfig]]:
     """Return the job of the first intact archive, with its first and its current coordinator settings."""
     for address in addresses:
@@ -141,7 +141,7 @@ def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
 
 def _write_configs(
     layout: ClusterLayout,
-    addresses: Sequence[ReplicaAddress],
+    addresses: Sequence[ReplicaEndpoints],
     server_public_key: str,
     moved_name: str = "",
     election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
@@ -170,7 +170,7 @@ def _write_configs(
 
 
 def _write_archives(
-    layout: ClusterLayout, addresses: Sequence[ReplicaAddress], source: JobConfig | Path
+    layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints], source: JobConfig | Path
 ) -> None:
     """Give every replica the same archive. etcd's log starts after its last entry."""
     paths = [load_replica_config(layout.get_replica_config_path(a.name)).archive_path for a in addresses]

@@ -12,9 +12,9 @@ from collections.abc import Collection, Sequence
 from itertools import pairwise
 from pathlib import Path
 
-from fleetgrad.config.replica import ClusterLayout, ReplicaAddress, load_administrator_config
+from fleetgrad.config.replica import ClusterLayout, ReplicaEndpoints, load_administrator_config
 from fleetgrad.deployment.certificates import (
-    Identity,
+    CertifiedKey,
     create_authority,
     cross_sign_authority,
     issue_administrator_identity,
@@ -35,15 +35,15 @@ def get_credentials_path(layout: ClusterLayout, name: str) -> Path:
     return layout.directory / name / "credentials"
 
 
-def _write_identity(directory: Path, identity: Identity, intermediates: bytes = b"") -> None:
+def _write_identity(directory: Path, identity: CertifiedKey, intermediates: bytes = b"") -> None:
     write_file_durably(directory / tls.PRIVATE_KEY_FILE, identity.encode_private_key())
     write_file_durably(directory / tls.CERTIFICATE_FILE, identity.encode_certificate() + intermediates)
 
 
-def _read_authority(layout: ClusterLayout, name: str) -> Identity:
+def _read_authority(layout: ClusterLayout, name: str) -> CertifiedKey:
     directory = layout.authority_path / name
     try:
-        return Identity.decode(
+        return CertifiedKey.decode(
             (directory / tls.CERTIFICATE_FILE).read_bytes(), (directory / tls.PRIVATE_KEY_FILE).read_bytes()
         )
     except (OSError, ValueError) as error:
@@ -68,17 +68,17 @@ def _list_replica_authorities(layout: ClusterLayout) -> list[str]:
     return sorted(names, key=_get_generation)
 
 
-def _read_replica_authorities(layout: ClusterLayout) -> list[Identity]:
+def _read_replica_authorities(layout: ClusterLayout) -> list[CertifiedKey]:
     """Return the trusted authorities. The last one issues certificates."""
     return [_read_authority(layout, name) for name in _list_replica_authorities(layout)]
 
 
-def _write_trusted_replica_authorities(directory: Path, authorities: Sequence[Identity]) -> None:
+def _write_trusted_replica_authorities(directory: Path, authorities: Sequence[CertifiedKey]) -> None:
     certificates = b"".join(authority.encode_certificate() for authority in authorities)
     write_file_durably(directory / tls.REPLICA_AUTHORITY_FILE, certificates)
 
 
-def write_replica_credentials(layout: ClusterLayout, address: ReplicaAddress) -> None:
+def write_replica_credentials(layout: ClusterLayout, address: ReplicaEndpoints) -> None:
     """Give the replica a new key and certificate, and the authorities that it must trust."""
     authorities = _read_replica_authorities(layout)
     administrator_certificate = _read_authority(layout, _ADMINISTRATOR).encode_certificate()
@@ -89,7 +89,7 @@ def write_replica_credentials(layout: ClusterLayout, address: ReplicaAddress) ->
     write_file_durably(directory / tls.ADMINISTRATOR_AUTHORITY_FILE, administrator_certificate)
 
 
-def _write_all_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaAddress]) -> None:
+def _write_all_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints]) -> None:
     directory = get_credentials_path(layout, _ADMINISTRATOR)
     _write_identity(directory, issue_administrator_identity(_read_authority(layout, _ADMINISTRATOR)))
     _write_trusted_replica_authorities(directory, _read_replica_authorities(layout))
@@ -97,7 +97,9 @@ def _write_all_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaAdd
         write_replica_credentials(layout, address)
 
 
-def create_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaAddress], server_key: bytes) -> None:
+def create_credentials(
+    layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints], server_key: bytes
+) -> None:
     _create_authority(layout, _REPLICA)
     _create_authority(layout, _ADMINISTRATOR)
     _write_all_credentials(layout, addresses)
@@ -119,7 +121,7 @@ def begin_rotation(layout: ClusterLayout) -> None:
         _write_all_credentials(layout, addresses)
 
 
-def _find_handshake_error(address: ReplicaAddress, authority: Identity) -> str:
+def _find_handshake_error(address: ReplicaEndpoints, authority: CertifiedKey) -> str:
     """A process presents the certificate that it loaded at its start, when it also loaded its authorities."""
     try:
         tls.verify_server_certificate(

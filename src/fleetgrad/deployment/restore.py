@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import Enrolment, EntryBody, Revocation
 from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
@@ -69,7 +69,7 @@ def _check_clock(archive: Archive, unix_time: float) -> None:
 def _check_source_is_stopped(source: BackupSource) -> None:
     """Devices cannot tell two clusters with one server key apart."""
 
-    def is_running(replica: ReplicaAddress) -> bool:
+    def is_running(replica: ReplicaEndpoints) -> bool:
         try:
             verify_server_certificate(replica.host, replica.admin_port, source.replica_authority_pem)
         except OSError as error:
@@ -121,7 +121,7 @@ def _collect_receipts(
 def restore_backup(
     backup_directory: Path,
     cluster_directory: Path,
-    addresses: Sequence[ReplicaAddress],
+    addresses: Sequence[ReplicaEndpoints],
     *,
     replaces_server_key: bool = False,
     receipts_directories: Sequence[Path] = (),

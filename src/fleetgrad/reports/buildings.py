@@ -25,7 +25,7 @@ class EventProfile:
     """K above the preferred temperature, or below it on a heating day, at the end of the hour."""
 
 
-class DayRecord:
+class ControllerTrace:
     """What one controller did on the days of `problem`. Hourly arrays have shape (24, rows).
 
     Cost and energy include restoring the heat that the building held at the first midnight.
@@ -42,13 +42,13 @@ class DayRecord:
         self.cost = (self.power * problem.days.prices).sum(axis=0) + problem.stored_heat_price * stored_heat
         self.energy = self.power.sum(axis=0) + stored_heat / problem.stored_heat_efficiency
 
-    def select_rows(self, rows: BoolArray | slice) -> "DayRecord":
+    def select_rows(self, rows: BoolArray | slice) -> "ControllerTrace":
         record = copy.copy(self)
         vars(record).update({name: values[..., rows] for name, values in vars(self).items()})
         return record
 
 
-def _compare_power(records: dict[str, DayRecord], is_selected: BoolArray) -> Comparison:
+def _compare_power(records: dict[str, ControllerTrace], is_selected: BoolArray) -> Comparison:
     """Compare the mean power over the selected hours, on the days that have any."""
     hour_counts = is_selected.sum(axis=0)
     rows = hour_counts > 0
@@ -61,7 +61,7 @@ def _compare_power(records: dict[str, DayRecord], is_selected: BoolArray) -> Com
 
 
 def compare_records(
-    problem: ControlProblem, records: dict[str, DayRecord], rows: BoolArray | slice = slice(None)
+    problem: ControlProblem, records: dict[str, ControllerTrace], rows: BoolArray | slice = slice(None)
 ) -> dict[str, Comparison]:
     """Return the metrics per building and day. Event metrics are absent if no day has an event."""
     records = {name: record.select_rows(rows) for name, record in records.items()}
@@ -86,7 +86,7 @@ def compare_records(
     return metrics
 
 
-def compute_event_profile(problem: ControlProblem, record: DayRecord) -> EventProfile:
+def compute_event_profile(problem: ControlProblem, record: ControllerTrace) -> EventProfile:
     is_event = problem.days.events.is_active
     start_hours = np.where(is_event.any(axis=0), is_event.argmax(axis=0), 2 * HOUR_COUNT)
     offsets: FloatArray = HOURS - start_hours

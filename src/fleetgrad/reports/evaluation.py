@@ -17,7 +17,7 @@ from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, split_layers
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.reports.buildings import DayRecord, EventProfile, compare_records, compute_event_profile
+from fleetgrad.reports.buildings import ControllerTrace, EventProfile, compare_records, compute_event_profile
 from fleetgrad.reports.fleet_load import Controller, LoadProfile, simulate_fleet_load
 from fleetgrad.reports.statistics import Comparison, compare_controllers
 
@@ -71,17 +71,19 @@ def _evaluate_buildings(
 ) -> PolicyReport:
     problem = task.create_problem("evaluation", indexes, indexes)
     controllers = create_controllers(task, spec, parameters)
-    records = {name: DayRecord(problem, run_day(problem)) for name, run_day in controllers.items()}
+    records = {name: ControllerTrace(problem, run_day(problem)) for name, run_day in controllers.items()}
     if include_bound:
         bounds, temperatures = solve_optimal_temperatures(problem)
-        records["perfect_foresight"] = DayRecord(problem, problem.run_setpoints(temperatures, temperatures))
+        records["perfect_foresight"] = ControllerTrace(
+            problem, problem.run_setpoints(temperatures, temperatures)
+        )
         records["perfect_foresight"].returns = bounds
     exploring = BuildingEpisodes(problem)
     head, layers, rng = create_head(spec), split_layers(spec, parameters), np.random.default_rng(0)
     for _ in range(task.horizon):
         exploring.step(head.draw_samples(compute_activations(layers, exploring.get_observations())[-1], rng))
     exploring_records = {
-        "policy": DayRecord(problem, exploring.transitions),
+        "policy": ControllerTrace(problem, exploring.transitions),
         "thermostat": records["thermostat"],
     }
     building_count = np.clip(len(indexes) // _EPISODES_PER_FLEET_BUILDING, *_FLEET_BUILDING_COUNT_RANGE)

@@ -28,18 +28,18 @@ from fleetgrad.server.admin.job_upload import upload_job
 from fleetgrad.server.admin.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
 from fleetgrad.server.admin.transport import AdminTransport
 
-__all__ = ["AdminClient", "Job", "Policy", "UnavailableError"]
+__all__ = ["AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
 
 Item = TypeVar("Item")
 Document = TypeVar("Document")
 
 
-class Job(NamedTuple):
+class ClusterJob(NamedTuple):
     config: JobConfig
     spec: PolicySpec
 
 
-class Policy(NamedTuple):
+class CommittedPolicy(NamedTuple):
     version: int
     coefficients: Coefficients
 
@@ -108,10 +108,10 @@ class AdminClient:
     def get_head_index(self) -> int:
         return self.send_request(api.GetHeadIndex(), int)
 
-    def get_job(self) -> Job:
+    def get_job(self) -> ClusterJob:
         """Return the job, with its current coordinator settings, and its policy specification."""
         table, spec = self.send_request(api.GetJob(), tuple[dict[str, Any], PolicySpec])
-        return Job(migrate_job(table), spec)  # during a rolling upgrade, an earlier release can answer
+        return ClusterJob(migrate_job(table), spec)  # during a rolling upgrade, an earlier release can answer
 
     def read_job(self, job_index: int | None = None) -> jobs.Job:
         """Return the job at `ClusterStatus.job_index`, by default the current one, with its inputs."""
@@ -156,11 +156,11 @@ class AdminClient:
     def get_server_key(self, includes_private_key: bool = False) -> documents.ServerKey:
         return self.send_request(api.GetServerKey(includes_private_key), documents.ServerKey)
 
-    def get_coefficients(self, version: int | None = None) -> Policy:
+    def get_coefficients(self, version: int | None = None) -> CommittedPolicy:
         """Return `version`, or the latest version."""
         policy = self.send_request(api.GetPolicy(version), documents.PolicyDocument)
         blocks = decode_update(policy.update, policy.block_size, policy.block_count)
-        return Policy(policy.version, Coefficients(policy.block_size).add_deltas(blocks))
+        return CommittedPolicy(policy.version, Coefficients(policy.block_size).add_deltas(blocks))
 
     def iterate_entry_pages(
         self, first_index: int = 1, last_index: int | None = None

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from fleetgrad.config.replica import AdministratorConfig, ReplicaAddress, ReplicaConfig
+from fleetgrad.config.replica import AdministratorConfig, ReplicaConfig, ReplicaEndpoints
 from fleetgrad.server.sockets import bind_socket
 from fleetgrad.server.tls import create_client_context, create_internal_server_context
 from fleetgrad.storage.commit_log import CommitLog
@@ -34,7 +34,7 @@ def create_local_etcd_client(config: ReplicaConfig, session: aiohttp.ClientSessi
     return EtcdClient(session, url, EtcdGate(config.etcd_gate_path))
 
 
-def create_etcd_client(replica: ReplicaAddress, session: aiohttp.ClientSession) -> EtcdClient:
+def create_etcd_client(replica: ReplicaEndpoints, session: aiohttp.ClientSession) -> EtcdClient:
     """Return a client for managing any member. Its answers are unverified."""
     return EtcdClient(session, replica.format_url(replica.etcd_client_port))
 

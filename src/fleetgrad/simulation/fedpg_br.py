@@ -43,7 +43,7 @@ class _FullGradientTrainer(Trainer):
         self._get_parameters = lru_cache(_MIN_HISTORY_LENGTH)(self.basis.reconstruct)
 
 
-class _History:
+class _VersionHistory:
     def __init__(self, scenario: Scenario, parameter_count: int) -> None:
         self.version = 0
         self._length = max(scenario.fedpg_br.max_iteration_lag + 1, _MIN_HISTORY_LENGTH)
@@ -74,7 +74,7 @@ class _Worker:
     ) -> None:
         self._trainer = _FullGradientTrainer(scenario, initial_parameters)
         self._path, self._first_chunk_index, self._worker_count = path, first_chunk_index, worker_count
-        self._history = _History(scenario, self._trainer.basis.spec.parameter_count)
+        self._history = _VersionHistory(scenario, self._trainer.basis.spec.parameter_count)
         self._rows = np.empty((0, 0), np.float32)
 
     def add_version(self, deltas: dict[int, IntArray]) -> None:
@@ -145,7 +145,7 @@ def run_fedpg_br(scenario: Scenario, worker_count: int, report_progress: Progres
     iteration_seconds = config.iteration_rounds * scenario.coordinator.round_seconds
     iteration_count = max(int(scenario.hours * 3600 / iteration_seconds + 1e-9), 1)
     network = BroadcastNetwork(trainer, iteration_seconds, iteration_count)
-    history = _History(scenario, basis.spec.parameter_count)
+    history = _VersionHistory(scenario, basis.spec.parameter_count)
     recorder = RunRecorder(scenario, trainer.task, basis.spec)
     parameters, optimizer_state, step_count, rounds = basis.initial_parameters, b"", 0, []
     rows: FloatArray = np.empty((0, basis.spec.parameter_count), np.float32)

@@ -18,7 +18,7 @@ from fleetgrad.simulation.statistics import FleetStatistics, TrafficWindow
 
 
 @dataclass
-class _Member:
+class _MemberLink:
     sample_delays: DelaySampler
     groups: list[str]
     traffic: TrafficWindow = field(default_factory=TrafficWindow)
@@ -33,7 +33,7 @@ class BroadcastNetwork:
         self._config, fleet = trainer.scenario.fedpg_br, trainer.scenario.fleet
         self._message_bytes = 4 * trainer.basis.spec.parameter_count
         self._arrivals: defaultdict[int, list[GradientJob]] = defaultdict(list)
-        self._members: list[_Member] = []
+        self._members: list[_MemberLink] = []
         availability, links = create_availability_model(fleet), create_fleet_links(fleet, trainer.task)
         end_time = iteration_count * iteration_seconds
         sessions = []
@@ -50,7 +50,7 @@ class BroadcastNetwork:
                     self.statistics.online_seconds += min(end, end_time) - start
             groups = ["adversary"] if trainer.is_adversary(index) else ["honest", label]
             link = trainer.create_link(links, index, self._create_random("link", index))
-            self._members.append(_Member(link, groups))
+            self._members.append(_MemberLink(link, groups))
         self._sessions = np.array(sessions).reshape(-1, 3)
 
     def run_iteration(self, version: int) -> list[GradientJob]:

@@ -73,7 +73,7 @@ class TransactionResponse(msgspec.Struct):
         return pairs[0].value if pairs else None
 
 
-class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
+class MemberRecord(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
     id: int
     peer_urls: list[str]
     name: str = ""
@@ -82,7 +82,7 @@ class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_le
 
 
 class _MembersResponse(msgspec.Struct):
-    members: list[Member]
+    members: list[MemberRecord]
 
 
 class _Alarm(msgspec.Struct, rename={"member_id": "memberID"}):
@@ -239,11 +239,11 @@ class EtcdClient:
     async def get_status(self) -> MemberStatus:
         return await self.call("maintenance/status", {}, MemberStatus)
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self) -> list[MemberRecord]:
         """Return the membership that this member has applied."""
         return (await self.call("cluster/member/list", {}, _MembersResponse)).members
 
-    async def add_learner(self, peer_url: str) -> list[Member]:
+    async def add_learner(self, peer_url: str) -> list[MemberRecord]:
         """Add a non-voting member, and return the new membership."""
         request = {"peerURLs": [peer_url], "isLearner": True}
         return (await self.call("cluster/member/add", request, _MembersResponse)).members

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from fleetgrad.agent.identity import Identity
-from fleetgrad.config.replica import ReplicaAddress
+from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.codec import decode_reply, encode_request
@@ -64,7 +64,7 @@ class _Devices:
         self._counters = itertools.count(1)
         self._rng = rng
 
-    def send_fetches(self, address: ReplicaAddress, fetches: list[Fetch]) -> int:
+    def send_fetches(self, address: ReplicaEndpoints, fetches: list[Fetch]) -> int:
         """Return the number of fetches that were served."""
         pending: dict[bytes, tuple[Fetch, SessionKeys]] = {}
         served_count = 0
@@ -113,7 +113,7 @@ def run_readers(
         while not stop_requested.wait(_INTERVAL_SECONDS):
             _read_admin_process(cluster, rng.choice(cluster.names), rng)
 
-    def fetch_until_stopped(address: ReplicaAddress) -> Counter[str]:
+    def fetch_until_stopped(address: ReplicaEndpoints) -> Counter[str]:
         rng, counts = random.Random(f"{seed} {address.name}"), Counter[str]()
         devices = _Devices(identities, rng)
         while not stop_requested.wait(_INTERVAL_SECONDS):

@@ -89,7 +89,7 @@ class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     time: str
     rule: str | None = None
     score: float | None = None
-    """`rule` and `score` are those of `diagnosis.Refusal`. Releases before 0.5.0 did not record them."""
+    """`rule` and `score` are those of `diagnosis.RowRefusal`. Releases before 0.5.0 did not record them."""
 
 
 class Suspect(msgspec.Struct, frozen=True):

@@ -6,7 +6,7 @@ import time
 
 import aiohttp
 
-from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
+from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.device_queries import count_devices
@@ -43,17 +43,17 @@ class StatusCollector:
         self._session = session
         self._reader = reader
 
-    def _format_url(self, replica: ReplicaAddress, port: int) -> str:
+    def _format_url(self, replica: ReplicaEndpoints, port: int) -> str:
         is_local = replica.name == self._config.name
         return self._config.format_local_url(port) if is_local else replica.format_url(port)
 
-    async def fetch_workers(self, replica: ReplicaAddress) -> list[GatewayStatus | None]:
+    async def fetch_workers(self, replica: ReplicaEndpoints) -> list[GatewayStatus | None]:
         urls = [self._format_url(replica, port) + STATUS_PATH for port in replica.gateway_ports]
         return await asyncio.gather(
             *(fetch_document(self._session, url, GatewayStatus, PROBE_TIMEOUT_SECONDS) for url in urls)
         )
 
-    async def fetch_report(self, replica: ReplicaAddress) -> ReplicaReport | None:
+    async def fetch_report(self, replica: ReplicaEndpoints) -> ReplicaReport | None:
         url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
         return await fetch_document(self._session, url, ReplicaReport, PROBE_TIMEOUT_SECONDS)
 
@@ -63,7 +63,7 @@ class StatusCollector:
         return None
 
     async def _fetch_replica_status(
-        self, replica: ReplicaAddress, head_index: int
+        self, replica: ReplicaEndpoints, head_index: int
     ) -> documents.ReplicaStatus:
         report, workers = await asyncio.gather(self.fetch_report(replica), self.fetch_workers(replica))
         is_recovering = report is not None and report.state is not ReplicaState.READY

@@ -73,7 +73,7 @@ def _read_newest_rounds(archive: Archive, hours: float) -> list[_Records]:
     return rounds
 
 
-class _History:
+class _RecentTotals:
     """Totals over the newest rounds. Arrays are indexed by agent index."""
 
     def __init__(self, archive: Archive, hours: float) -> None:
@@ -130,7 +130,7 @@ def list_suspects(
 
     A device that reports a fault, or whose submissions are mostly filtered, has at least `SUSPECT_SCORE`.
     """
-    history = _History(archive, query.hours)
+    history = _RecentTotals(archive, query.hours)
     scores, quarantined = history.scores, archive.list_quarantined()
     is_enrolled = np.arange(len(scores)) > 0
     is_enrolled[[index for (index,) in archive.connection.execute("SELECT * FROM revocations")]] = False

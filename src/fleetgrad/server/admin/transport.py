@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
-from fleetgrad.config.replica import AdministratorConfig, ClusterLayout, ReplicaAddress, load_replica_config
+from fleetgrad.config.replica import AdministratorConfig, ClusterLayout, ReplicaEndpoints, load_replica_config
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.api import UnavailableError
@@ -38,7 +38,7 @@ class AdminTransport:
     """Opens a connection per request: a frozen replica then fails the handshake, whose timeout is short."""
 
     def __init__(
-        self, config: AdministratorConfig, replicas: Sequence[ReplicaAddress], timeout_seconds: float
+        self, config: AdministratorConfig, replicas: Sequence[ReplicaEndpoints], timeout_seconds: float
     ) -> None:
         self._ssl_context = create_client_context(config)
         self._replicas = replicas
@@ -51,7 +51,7 @@ class AdminTransport:
         paths = self._local_data_paths
         return bool(paths) and not any(path.is_dir() and is_directory_locked(path) for path in paths)
 
-    def _iterate_response(self, replica: ReplicaAddress, path: str, body: bytes | None) -> Iterator[bytes]:
+    def _iterate_response(self, replica: ReplicaEndpoints, path: str, body: bytes | None) -> Iterator[bytes]:
         connection = http.client.HTTPSConnection(
             replica.host, replica.admin_port, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._ssl_context
         )
@@ -78,7 +78,7 @@ class AdminTransport:
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
-    def iterate_archive_file(self, replica: ReplicaAddress) -> Iterator[bytes]:
+    def iterate_archive_file(self, replica: ReplicaEndpoints) -> Iterator[bytes]:
         """Yield the content of the replica's database file. The caller verifies it."""
         return self._iterate_response(replica, api.ARCHIVE_FILE_PATH, None)
 

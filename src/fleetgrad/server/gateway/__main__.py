@@ -5,7 +5,7 @@ import asyncio
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.connections import open_commit_log, serve_internal_routes
 from fleetgrad.server.follower import ArchiveFollower
-from fleetgrad.server.gateway.http import HttpTransport, raise_connection_limit
+from fleetgrad.server.gateway.http import HttpListener, raise_connection_limit
 from fleetgrad.server.gateway.service import GatewayService
 from fleetgrad.server.gateway.udp import serve_udp
 from fleetgrad.server.runtime import create_argument_parser, run_process
@@ -18,7 +18,7 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
     async with open_commit_log(config) as log:
         service = GatewayService(follower, log, load_server_private_key(config))
         receive = service.admission.receive_datagram
-        http_transport = HttpTransport(receive, raise_connection_limit())
+        http_transport = HttpListener(receive, raise_connection_limit())
         async with (
             serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),
             asyncio.TaskGroup() as tasks,

@@ -49,7 +49,7 @@ async def _remove_optional_headers(request: web.Request, response: web.StreamRes
         response.headers.popall(name, None)
 
 
-class HttpTransport:
+class HttpListener:
     """At the connection limit the longest-idle connection is closed, so idle peers cannot block agents."""
 
     def __init__(

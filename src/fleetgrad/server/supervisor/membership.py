@@ -6,20 +6,20 @@ majority of the configured replicas. Each step is idempotent, and a crash betwee
 
 from collections.abc import Collection
 
-from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
-from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, Member
+from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
+from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberRecord
 
 
-def format_peer_url(replica: ReplicaAddress) -> str:
+def format_peer_url(replica: ReplicaEndpoints) -> str:
     return replica.format_url(replica.etcd_peer_port)
 
 
-def _format_retired_url(replica: ReplicaAddress, member: Member) -> str:
+def _format_retired_url(replica: ReplicaEndpoints, member: MemberRecord) -> str:
     """Return a unique URL that reaches nothing. etcd refuses two members with the same URL."""
     return f"unix://retired-{replica.name}-{member.id:x}:0"
 
 
-def _is_identity_of(member: Member, replica: ReplicaAddress) -> bool:
+def _is_identity_of(member: MemberRecord, replica: ReplicaEndpoints) -> bool:
     urls = (format_peer_url(replica), _format_retired_url(replica, member))
     return member.name == replica.name or member.peer_urls[0] in urls
 

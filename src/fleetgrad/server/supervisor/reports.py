@@ -8,7 +8,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from fleetgrad.config.replica import ReplicaAddress, ReplicaConfig
+from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.server.archiver.client import ArchiveStatus
 from fleetgrad.server.connections import fetch_document
 from fleetgrad.server.supervisor.markers import Marker
@@ -101,7 +101,7 @@ def read_job_problem(config: ReplicaConfig) -> str:
 
 
 async def fetch_replica_reports(
-    session: aiohttp.ClientSession, replicas: Sequence[ReplicaAddress], timeout_seconds: float = 1.0
+    session: aiohttp.ClientSession, replicas: Sequence[ReplicaEndpoints], timeout_seconds: float = 1.0
 ) -> list[ReplicaReport]:
     """Return the reports of the supervisors that answer in time. `session` needs a replica's certificate."""
     urls = [replica.format_url(replica.supervisor_port) + REPORT_PATH for replica in replicas]

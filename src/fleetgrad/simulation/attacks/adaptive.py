@@ -10,7 +10,7 @@ from msgspec import Meta
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import PositiveInt
 from fleetgrad.learning.interface import GradientBatch
-from fleetgrad.simulation.attacks.coalition import Coalition
+from fleetgrad.simulation.attacks.coalition import CoalitionAttack
 from fleetgrad.simulation.attacks.interface import AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.observer import Goal, RoundView
 from fleetgrad.simulation.attacks.steering import Shape, shape_rows
@@ -62,7 +62,7 @@ def predict_delta(context: AttackContext, rows: FloatArray, base_versions: IntAr
 
 
 @dataclass
-class Adaptive(Coalition):
+class Adaptive(CoalitionAttack):
     """Each round, tries the previous best plan and mutations of it, `trial_count` in all.
 
     A plan's score is the progress of the resulting step towards `goal`.

@@ -15,7 +15,7 @@ Seconds = Annotated[float, Meta(ge=0)]
 
 
 @dataclass(kw_only=True)
-class Coalition(Attack, ABC):
+class CoalitionAttack(Attack, ABC):
     start_seconds: Seconds = 0.0
     """The colluders are honest before this fleet time. Filters detect a shift most easily in early rounds."""
     rollout_batch_count: PositiveInt = 1

@@ -6,7 +6,7 @@ from typing import Literal
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.simulation.attacks.coalition import Coalition
+from fleetgrad.simulation.attacks.coalition import CoalitionAttack
 from fleetgrad.simulation.attacks.interface import CraftedRows
 from fleetgrad.simulation.attacks.observer import Goal, RoundView
 
@@ -54,7 +54,7 @@ def shape_rows(
 
 
 @dataclass
-class Steering(Coalition):
+class Steering(CoalitionAttack):
     goal: Goal = "descend"
     shape: Shape = "pinned"
     magnitude: float = 4.0
