@@ -3,7 +3,7 @@
 python -m experiments.calendar_days SEED
 
 All buildings have the same weather and events. A controller knows only the days so far. Each building has a
-twin that runs the tuned pre-cooling. After each first hour the learner commits VERSIONS_PER_DAY versions,
+copy that runs the tuned pre-cooling. After each first hour the learner commits VERSIONS_PER_DAY versions,
 where a real cluster would commit 2,880 in the day.
 """
 
@@ -46,7 +46,7 @@ class CityBuilding(SimulatedBuilding):
             self._midnight_states = [own.initial_state] * 2
 
     def compute_returns(self, setpoints):
-        """Return today's true return under `setpoints`, and that of the twin."""
+        """Return today's true return under `setpoints`, and that of the copy."""
         own, returns = self._problem, []
         actions = (np.array(setpoints)[:, None] - self.nameplate.preferred_temperature) / SETPOINT_RANGE
         for index, schedule in enumerate([actions, plan_tuned_precooling(own.days)]):

@@ -18,7 +18,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment, Genesis, Rollback, 
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.policy.quantizer import get_encoded_size
@@ -120,7 +120,7 @@ class World:
         for index, gateway in enumerate(self.gateways):
             if index not in self.dead_replicas:
                 candidates += gateway.list_candidates(state.slot_span, state.active_block)
-        self.commit_entry(close_round(self.archive, self.learner, candidates))
+        self.commit_entry(compute_round(self.archive, self.learner, candidates).body)
 
     def change_blocks(self, block_count):
         """Commit one version that changes `block_count` blocks as much as an hour of training each would."""

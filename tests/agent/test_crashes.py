@@ -62,9 +62,9 @@ def test_power_cut_at_every_step_loses_no_outcome_and_applies_nothing_twice(dela
         CrashingController(world, f"device-{step}", [step], delay_seconds=delay_seconds)
         for step in range(1, step_count + 1)
     ]
-    witness = CrashingController(world, "witness", [], delay_seconds=delay_seconds)
-    world.run_until(lambda: witness.outcomes, 2 * HOUR)
-    assert witness.step_count < step_count  # the crashes span a whole submission
+    reference = CrashingController(world, "reference", [], delay_seconds=delay_seconds)
+    world.run_until(lambda: reference.outcomes, 2 * HOUR)
+    assert reference.step_count < step_count  # the crashes span a whole submission
     world.run_until(lambda: all(c.count_applied() and not c.crash_steps for c in controllers), 3 * HOUR)
     drain_submissions(world, controllers, 2 * HOUR)
     for controller in controllers:

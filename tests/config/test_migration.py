@@ -6,10 +6,9 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.config.scenario import JobConfig
 
 
-def test_removed_settings_are_dropped_and_renamed_ones_keep_their_value(monkeypatch):
-    monkeypatch.setitem(migration.RENAMED_LEARNING_KEYS, "former_discount", "discount")
+def test_removed_settings_are_dropped_and_the_others_keep_their_value():
     calendar = {"time_zone": "UTC", "first_day": "2026-07-01", "last_day": "2026-07-10", "removed": 1}
-    table = {"environment": {"calendar": calendar}, "learning": {"removed": True, "former_discount": 0.5}}
+    table = {"environment": {"calendar": calendar}, "learning": {"removed": True, "discount": 0.5}}
     expected_calendar = CalendarConfig("UTC", date(2026, 7, 1), date(2026, 7, 10))
     assert migration.migrate_job(table) == JobConfig(
         environment=EnvironmentConfig(calendar=expected_calendar), learning=LearningConfig(discount=0.5)

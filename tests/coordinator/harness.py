@@ -8,7 +8,7 @@ import numpy as np
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.entries import Device, Enrolment, Genesis
 from fleetgrad.coordinator.gateway import Gateway
-from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.policy.quantizer import encode_gradient
@@ -75,7 +75,7 @@ class Coordinator:
     def close_round(self, candidates=None):
         self.now += self.state.config.round_seconds
         candidates = self.list_candidates() if candidates is None else candidates
-        return self.commit(close_round(self.archive, self.learner, candidates))
+        return self.commit(compute_round(self.archive, self.learner, candidates).body)
 
     def commit_versions(self, count):
         for _ in range(count):

@@ -8,7 +8,7 @@ from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.entries import Genesis, OperatorPause, Reconfiguration
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import close_round, compute_adversary_bound
+from fleetgrad.coordinator.rounds import compute_adversary_bound, compute_round
 from fleetgrad.coordinator.slots import (
     SlotAssigner,
     SlotSpan,
@@ -73,7 +73,9 @@ def test_windows_are_short_until_the_first_agents_arrive_and_then_double():
     archive.append_entries([create_entry(None, genesis, 0.0)])
     for round_index in range(54):
         candidates = [Candidate(1, 1, 0, bytes(8), b"gradient")] if round_index >= 6 else []
-        archive.append_entries([create_entry(archive.state, close_round(archive, None, candidates), 0.0)])
+        archive.append_entries(
+            [create_entry(archive.state, compute_round(archive, None, candidates).body, 0.0)]
+        )
     lengths = [body.next_window_rounds for body in archive.iterate_rounds(0)]
     assert [length for length in lengths if length] == [3, 3, 6, 12, 24, 24]
 
@@ -114,7 +116,9 @@ def test_agent_that_connects_while_its_round_waits_is_asked_to_submit_at_once():
 
 def test_round_of_an_earlier_release_is_followed_by_the_windows_that_it_announced():
     coordinator = Coordinator(min_window_rounds=5, max_window_rounds=9, max_version_lag=10)
-    coordinator.commit(replace(close_round(coordinator.archive, coordinator.learner, []), forecast=None))
+    coordinator.commit(
+        replace(compute_round(coordinator.archive, coordinator.learner, []).body, forecast=None)
+    )
     coordinator.commit(Reconfiguration(replace(coordinator.state.config, min_window_rounds=9)))
     lengths = [coordinator.close_round().next_window_rounds for _ in range(15)]
     assert [length for length in lengths if length] == [5, 5, 9]

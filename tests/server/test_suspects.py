@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from fleetgrad.coordinator.diagnosis import compute_row_statistics
-from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
@@ -70,7 +70,7 @@ def test_round_of_an_earlier_release_has_no_rule_and_ranks_nobody():
     assert list_suspects(coordinator.archive, api.ListSuspects(5), {}).silent_count == 3
     for client, value in zip(coordinator.clients, (OUTLIER_VALUE, 1.0), strict=False):
         client.submit(client.create_submission(value))
-    body = close_round(coordinator.archive, coordinator.learner, coordinator.list_candidates())
+    body = compute_round(coordinator.archive, coordinator.learner, coordinator.list_candidates()).body
     coordinator.commit(msgspec.structs.replace(body, diagnosis=b""))
     assert get_last_outcome(coordinator, "device-0") == ("filtered", None, None)
     suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {})

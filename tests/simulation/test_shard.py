@@ -9,7 +9,7 @@ from fleetgrad.config.scenario import create_scenario
 from fleetgrad.coordinator.entries import Enrolment
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.genesis import create_genesis_entry
-from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
@@ -85,7 +85,7 @@ class RecordedFleet:
             self.early_job_count += len(self.pending_jobs)
             state = self.archive.state
             candidates = self.gateway.list_candidates(state.slot_span, state.active_block)
-            body = close_round(self.archive, ConstantLearner(), candidates)
+            body = compute_round(self.archive, ConstantLearner(), candidates).body
             self.archive.append_entries([create_entry(state, body, close_time)])
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, decode_entry, encode_entry
 from fleetgrad.coordinator.rollback import create_restore, create_rollback
-from fleetgrad.coordinator.rounds import close_round
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import InputError
 from fleetgrad.storage.archive import Archive
@@ -66,7 +66,7 @@ def test_second_decision_of_a_key_is_rejected():
     coordinator = Coordinator()
     coordinator.clients[0].submit(coordinator.clients[0].create_submission())
     manifest = coordinator.close_round().manifest
-    body = replace(close_round(coordinator.archive, coordinator.learner, []), manifest=manifest)
+    body = replace(compute_round(coordinator.archive, coordinator.learner, []).body, manifest=manifest)
     with pytest.raises(ChainError, match="second time"):
         coordinator.commit(body)
 

@@ -7,9 +7,6 @@ from msgspec import inspect
 
 from fleetgrad.config.scenario import JobConfig
 
-RENAMED_LEARNING_KEYS: dict[str, str] = {}
-"""Former name to current name, for `[learning]` settings whose stored value keeps its meaning."""
-
 
 def _drop_unknown_keys(value: Any, schema: inspect.Type) -> Any:
     for option in schema.types if isinstance(schema, inspect.UnionType) else [schema]:
@@ -21,9 +18,7 @@ def _drop_unknown_keys(value: Any, schema: inspect.Type) -> Any:
 
 def migrate_job(table: dict[str, Any]) -> JobConfig:
     """Convert a stored job. Settings that no longer exist are dropped, and new ones get their defaults."""
-    learning = {
-        RENAMED_LEARNING_KEYS.get(key, key): value for key, value in table.get("learning", {}).items()
-    }
+    learning = dict(table.get("learning", {}))
     is_before_release_0_5 = "initial_schedule" not in table.get("policy", {})  # a stored job has every key
     if is_before_release_0_5 and learning.get("discount") == 0:
         learning["discount"] = None  # 0 selected the automatic discount

@@ -184,18 +184,13 @@ def _create_step(committed: CommittedState, result: StepResult) -> Step:
     return Step(state.version + 1, encode_update(deltas), digest, result.optimizer_state)
 
 
-def close_round(committed: CommittedState, learner: Learner, candidates: Iterable[Candidate]) -> Round:
-    """Return the entry body that closes the open round. It is valid only directly after `committed.state`.
-
-    The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
-    """
-    return compute_round(committed, learner, candidates).body
-
-
 def compute_round(
     committed: CommittedState, learner: Learner, candidates: Iterable[Candidate]
 ) -> RoundResult:
-    """Like `close_round`, for a caller that can wait for more candidates."""
+    """Compute the entry body that closes the open round. It is valid only directly after `committed.state`.
+
+    The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
+    """
     state = committed.state
     selection = select_candidates(committed, candidates)
     quarantined = committed.list_quarantined()

@@ -58,7 +58,7 @@ class _Reader:
         self._data = data
         self._offset = 0
 
-    def _advance(self, size: int) -> int:
+    def _consume_bytes(self, size: int) -> int:
         """Pass over a field of `size` bytes, and return its offset."""
         offset = self._offset
         if offset + size > len(self._data):
@@ -67,10 +67,10 @@ class _Reader:
         return offset
 
     def read_bytes(self, size: int) -> bytes:
-        return self._data[self._advance(size) : self._offset]
+        return self._data[self._consume_bytes(size) : self._offset]
 
     def read_fields(self, layout: struct.Struct) -> tuple[Any, ...]:
-        return layout.unpack_from(self._data, self._advance(layout.size))
+        return layout.unpack_from(self._data, self._consume_bytes(layout.size))
 
     def read_remainder(self) -> bytes:
         return self._data[self._offset :]

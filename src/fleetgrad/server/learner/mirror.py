@@ -51,7 +51,7 @@ class PendingMirror:
             }
 
     def list_candidates(self, state: State) -> list[Candidate]:
-        """Return those with a slot in the open span. `close_round` drops duplicates and decided keys."""
+        """Return those with a slot in the open span. `compute_round` drops duplicates and decided keys."""
         if state.active_block != self._block_index:
             return []
         span = state.slot_span
