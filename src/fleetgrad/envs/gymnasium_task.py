@@ -18,6 +18,7 @@ from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.files import import_object
 from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.envs.observation_scaling import choose_scaling
 from fleetgrad.envs.task import ObservationField, Population, Task
 from fleetgrad.errors import InputError
 from fleetgrad.policy.spec import ActionKind
@@ -27,12 +28,6 @@ Environment: TypeAlias = gymnasium.Env[Any, Any]
 _TUNING_ROW_COUNT = 16
 _TUNING_STEP_COUNT = 12_000
 """Bounds rows times horizon times action_size, so that the search does not delay a run's first result."""
-_LARGEST_TRUSTED_BOUND = 1e6  # a larger bound, such as 1e8, often stands for "unbounded"
-_LARGEST_UNSCALED_VALUE = 100  # a larger input saturates the policy's first layer
-_MIN_USED_RANGE_FRACTION = 0.1
-_MIN_NARROWING, _MAX_NARROWING = 4, 16
-_MIN_NARROWED_SCALE = 0.5
-"""Bounds that are already this small are kept, since a trained policy often reaches them."""
 _SAMPLE_ROW_COUNT, _SAMPLE_STEP_COUNT = 4, 200
 
 
@@ -178,7 +173,8 @@ class GymnasiumTask:
                 f"environment {self.name!r}: action_space={space}; expected Discrete or a bounded float Box"
             )
         self.release_environment(sample)
-        self._offsets, self._scales = self._choose_scaling(flat_space, scales_by_samples)
+        sampler = self._sample_observations if scales_by_samples else None
+        self._offsets, self._scales = choose_scaling(config, flat_space, sampler)
         self.observation_schema = {
             name: ObservationField("element of the flattened observation", float(offset), float(scale))
             for name, offset, scale in zip(self.observation_names, self._offsets, self._scales, strict=True)
@@ -196,50 +192,6 @@ class GymnasiumTask:
             if finished.all():
                 break
         return np.nan_to_num(np.concatenate(samples), posinf=0, neginf=0)
-
-    def _choose_scaling(self, space: spaces.Box, scales_by_samples: bool) -> tuple[FloatArray, FloatArray]:
-        """Return (offsets, scales). A very large bound counts only if sampled values are of its order."""
-        config = self._config
-        for name in ("observation_offset", "observation_scale"):
-            if (count := len(getattr(config, name))) not in (0, space.low.size):
-                raise InputError(
-                    f"{name} has {count} values; {self.name!r} has {space.low.size} observations"
-                )
-        low, high = (
-            space.low.astype(np.float64) / 2,
-            space.high.astype(np.float64) / 2,
-        )  # halves cannot overflow
-        is_bounded = (np.maximum(-low, high) < _LARGEST_TRUSTED_BOUND / 2) & (low < high)
-        if scales_by_samples and not (config.observation_scale or is_bounded.all()):
-            samples = self._sample_observations()
-            magnitudes = np.abs(samples - np.array(config.observation_offset or 0.0)).max(axis=0)
-            is_large = ~is_bounded & (magnitudes > _LARGEST_UNSCALED_VALUE)
-            is_bounded |= is_large & (np.ptp(samples, axis=0) / 2 > _MIN_USED_RANGE_FRACTION * (high - low))
-            for index in np.flatnonzero(is_large & ~is_bounded):
-                raise InputError(
-                    f"environment {self.name!r}: observation {index} reaches {magnitudes[index]:.4g}, and "
-                    f"its bounds [{space.low[index]:g}, {space.high[index]:g}] do not give its scale; set "
-                    "observation_offset and observation_scale so that each value is of order one"
-                )
-        low, high = np.where(is_bounded, low, -0.5), np.where(is_bounded, high, 0.5)
-        offsets, scales = np.array(config.observation_offset or low + high), high - low
-        if scales_by_samples and is_bounded.any() and not config.observation_scale:
-            scales = np.where(is_bounded, self._narrow_scales(offsets, scales), scales)
-        return offsets, np.array(config.observation_scale or scales)
-
-    def _narrow_scales(self, offsets: FloatArray, scales: FloatArray) -> FloatArray:
-        """Correct loose bounds, which would make an input too small for the policy to learn from.
-
-        Every process must find the same result, so the factor is a power of two, and is 1 for an
-        environment that its seeds do not reproduce.
-        """
-        samples = self._sample_observations()
-        if not np.array_equal(samples, self._sample_observations()):
-            return scales
-        magnitudes = np.sqrt(np.mean(np.square((samples - offsets) / scales), axis=0))
-        is_loose = (magnitudes < 1 / _MIN_NARROWING) & (np.ptp(samples, axis=0) > 0)
-        factors = 2 ** np.rint(np.log2(np.maximum(magnitudes, 1 / _MAX_NARROWING)))
-        return np.where(is_loose, np.clip(_MIN_NARROWED_SCALE, factors * scales, scales), scales)
 
     def scale_observations(self, observations: FloatArray) -> FloatArray:
         scaled: FloatArray = ((observations - self._offsets) / self._scales).astype(np.float32)
