@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import logging
 import random
 import subprocess
@@ -23,6 +24,7 @@ from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.protocol.messages import RefusalReason
+from tests.cluster import harness as cluster_harness
 
 pytestmark = pytest.mark.cluster
 
@@ -43,11 +45,7 @@ class FirstChoiceRandom(random.Random):
         return 0 if stop is None else start
 
 
-def wait_until(condition, timeout_seconds=120):
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        assert time.monotonic() < deadline, f"condition is false after {timeout_seconds} s"
-        time.sleep(0.05)
+wait_until = functools.partial(cluster_harness.wait_until, timeout_seconds=120)
 
 
 def wait_for_applied(log, added_count):

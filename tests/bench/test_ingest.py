@@ -5,7 +5,7 @@ import time
 import psutil
 
 from fleetgrad.bench.load_study.utilization import Utilization, sample_runnable_shares
-from tests.server.harness import wait_until
+from tests.cluster.harness import wait_until
 
 
 def test_only_saturated_stages_are_listed():

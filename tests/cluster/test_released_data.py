@@ -25,8 +25,9 @@ from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage import archive_schema
 from fleetgrad.storage.archive import Archive
+from tests.cluster.harness import wait_until
 from tests.coordinator.job_harness import write_scenario
-from tests.server.harness import WireDevice, run_command, wait_until
+from tests.server.harness import WireDevice, run_command
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 

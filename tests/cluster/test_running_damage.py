@@ -10,7 +10,8 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.protocol.messages import Query, Reply
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.archiver.verification import verify_archive
-from tests.server.harness import JOB, enrol_wire_device, run_command, wait_until
+from tests.cluster.harness import wait_until
+from tests.server.harness import JOB, enrol_wire_device, run_command
 
 
 @pytest.mark.cluster

@@ -7,7 +7,6 @@ import importlib
 import json
 import os
 import socket
-import time
 
 import numpy as np
 from typer.testing import CliRunner
@@ -21,6 +20,7 @@ from fleetgrad.protocol.codec import decode_reply, encode_request, split_datagra
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import Query, Reply, Request, Submission
 from fleetgrad.storage.commit_log import NoQuorumError
+from tests.cluster.harness import wait_until
 
 TIMEOUT_SECONDS = 90
 # One submission makes a version, and every agent has a slot in every round.
@@ -38,15 +38,6 @@ JOB = JobConfig(
         max_adversary_fraction=0,
     ),
 )
-
-
-def wait_until(get_result):
-    """Return the first true result."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (result := get_result()):
-        assert time.monotonic() < deadline, "timeout"
-        time.sleep(0.05)
-    return result
 
 
 async def await_condition(is_met):

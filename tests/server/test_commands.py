@@ -22,14 +22,8 @@ from fleetgrad.protocol.messages import DeviceFault, DeviceSettings, Fetch, Outc
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.tls import load_server_private_key
 from fleetgrad.storage.archive import DamagedArchiveError
-from tests.server.harness import (
-    JOB,
-    WireDevice,
-    enrol_wire_device,
-    fetch_public_page,
-    run_command,
-    wait_until,
-)
+from tests.cluster.harness import wait_until
+from tests.server.harness import JOB, WireDevice, enrol_wire_device, fetch_public_page, run_command
 
 pytestmark = pytest.mark.cluster
 

@@ -12,7 +12,8 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, RefusalReason
 from fleetgrad.server.admin_client import AdminClient
-from tests.server.harness import JOB, enrol_wire_device, fetch_public_page, run_command, wait_until
+from tests.cluster.harness import wait_until
+from tests.server.harness import JOB, enrol_wire_device, fetch_public_page, run_command
 
 pytestmark = pytest.mark.cluster
 

@@ -7,7 +7,8 @@ from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin_client import AdminClient
-from tests.server.harness import JOB, enrol_wire_device, wait_until
+from tests.cluster.harness import wait_until
+from tests.server.harness import JOB, enrol_wire_device
 
 pytestmark = [pytest.mark.cluster, pytest.mark.fault]
 

@@ -10,8 +10,9 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
+from tests.cluster.harness import wait_until
 from tests.coordinator.job_harness import TANK_JOB, create_file_job, write_scenario, write_tariff
-from tests.server.harness import enrol_wire_device, fetch_public_page, run_command, wait_until
+from tests.server.harness import enrol_wire_device, fetch_public_page, run_command
 
 pytestmark = [pytest.mark.cluster, pytest.mark.fault]
 
