@@ -197,6 +197,17 @@ def test_controller_heats_and_cools_within_its_limits(tmp_path):
         BuildingController(basis, nameplate, tmp_path, min_setpoint=low, max_setpoint=high)
 
 
+def test_controller_trains_on_winter_days_in_summer_but_rates_only_logged_ones(tmp_path):
+    task, seeds = create_task(EnvironmentConfig(heating=True)), np.arange(200)
+    building = SimulatedBuilding(0, task)
+    controller = BuildingController(
+        create_basis(CONFIG, task), building.nameplate, tmp_path, min_setpoint=18, max_setpoint=30
+    )
+    run_hour(building, controller, None, 0)
+    assert 0.08 < controller.task.start_episodes("fleet", seeds, seeds).problem.days.is_heating.mean() < 0.3
+    assert not controller.task.create_problem(seeds).days.is_heating.any()
+
+
 def test_invalid_input_names_the_cause(tmp_path):
     site = Site(tmp_path)
     plan, readings = site.building.read_plan(0), Readings(24, 30, 0)

@@ -16,6 +16,8 @@ from fleetgrad.envs.task import Population
 
 _SYNTHETIC_EVENT_DAY_COUNT = 14
 """A short log may have no event yet, so synthetic events have the weight of this many logged days."""
+_OTHER_SEASON_SHARE = 0.25
+"""Of the training days, with heating. The log has one season, and the fleet would forget the others."""
 
 
 class Reward(NamedTuple):
@@ -40,7 +42,7 @@ class OwnBuildingTask:
     """Indoors, at the start of each logged day. NaN if unknown."""
     reward: Reward
 
-    def create_problem(self, episode_seeds: IntArray) -> ControlProblem:
+    def create_problem(self, episode_seeds: IntArray, other_season_share: float = 0.0) -> ControlProblem:
         """Draw a logged day per seed. Vary its weather by a forecast error, its events and its start."""
         keys = derive_member_keys(0, "fleet", episode_seeds)
         day_count = len(self.midnight_temperatures)
@@ -59,12 +61,14 @@ class OwnBuildingTask:
         conditions = replace(
             logged, weather=weather, forecast=days.draw_forecast(weather, keys), events=events
         )
-        state = days.draw_initial_state(
-            buildings, conditions, keys, 1.0, self.midnight_temperatures[day_indexes]
-        )
+        temperatures = self.midnight_temperatures[day_indexes]
+        if other_season_share and logged.is_heating is not None:
+            conditions = days.draw_other_seasons(buildings.nameplate, conditions, keys, other_season_share)
+            temperatures = np.where(conditions.is_heating == logged.is_heating, temperatures, np.nan)
+        state = days.draw_initial_state(buildings, conditions, keys, 1.0, temperatures)
         return ControlProblem(buildings, conditions, state, self.reward)
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> BuildingEpisodes:
-        return BuildingEpisodes(self.create_problem(episode_seeds))
+        return BuildingEpisodes(self.create_problem(episode_seeds, _OTHER_SEASON_SHARE))

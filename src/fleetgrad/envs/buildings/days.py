@@ -1,6 +1,6 @@
 """One day of weather, prices, events and occupancy per row. Hourly arrays have shape (24, rows)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ _TYPICAL_GAIN, _TYPICAL_APERTURE = 0.004, 0.025  # kW and m², per m² of floor
 
 # Streams of `draw_uniform`. Stream 0 of a member key is the building.
 TARIFF_STREAM, WEATHER_STREAM, EVENT_STREAM, OCCUPANCY_STREAM, FORECAST_STREAM, STATE_STREAM = range(1, 7)
-CALENDAR_STREAM, LOG_STREAM = 7, 8
+CALENDAR_STREAM, LOG_STREAM, SEASON_STREAM = 7, 8, 9
 
 
 class Weather(NamedTuple):
@@ -112,6 +112,22 @@ def draw_events(weather: Weather, episode_keys: Keys, diversity: float, has_heat
     probability = np.clip(0.4 + 0.06 * severity, 0.1, 0.9)
     hour_count = (3 + 1.5 * draws[1]) * ((draws[2] + 1) / 2 < probability)
     return Events(_select_hours(start_hour, hour_count), start_hour - np.rint(7.5 + 5 * draws[3]))
+
+
+def draw_other_seasons(nameplate: Nameplate, days: Days, episode_keys: Keys, share: float) -> Days:
+    """Shift a `share` of the rows to a mean temperature from -10 to 30 °C, with synthetic events."""
+    chances, levels = draw_uniform(episode_keys, 2, SEASON_STREAM)
+    is_shifted = chances < 2 * share - 1
+    shifts = is_shifted * (10 + 20 * levels - days.weather.temperature.mean(axis=0))
+    weather, forecast = (
+        Weather(item.temperature + shifts, item.irradiance) for item in (days.weather, days.forecast)
+    )
+    synthetic_events = draw_events(weather, episode_keys, diversity=1.0, has_heating=True)
+    events = Events(
+        *(np.where(is_shifted, *pair) for pair in zip(synthetic_events, days.events, strict=True))
+    )
+    is_heating = select_heating_days(nameplate, forecast)
+    return replace(days, weather=weather, forecast=forecast, events=events, is_heating=is_heating)
 
 
 def draw_occupancy(buildings: Buildings, episode_keys: Keys, diversity: float) -> BoolArray:
