@@ -35,3 +35,18 @@ def test_latest_command_that_selects_a_device_sets_its_share():
     assert list_fractions(rollout) == [1, 0.3, 0, 0]
     assert list_fractions(change_rollout(rollout, 0.5, {}, True, "")) == [0.5, 0.3, 0, 0]
     assert list_fractions(change_rollout(rollout, 0.0, {}, False, "")) == [0, 0, 0, 0]
+
+
+def test_exclusion_lasts_until_a_command_names_its_labels():
+    north, hospital = {"region": "north"}, {"type": "hospital"}
+    rollout = change_rollout(None, 0.0, hospital, False, "")
+    for fraction, labels, expected_fractions in [
+        (0.0, {}, [0, 0, 0]),
+        (0.5, {}, [0.5, 0, 0]),
+        (1.0, north, [1, 0, 0]),
+        (0.1, north | hospital, [1, 0, 0.1]),
+        (0.2, hospital, [1, 0.2, 0.2]),
+    ]:
+        rollout = change_rollout(rollout, fraction, labels, False, "")
+        shares = [find_share(rollout, device_labels) for device_labels in (north, hospital, north | hospital)]
+        assert [share.fraction for share in shares] == expected_fractions

@@ -20,14 +20,30 @@ def create_rollout(fraction: float) -> Rollout:
 def change_rollout(
     current: Rollout | None, fraction: float, labels: dict[str, str], keeps_label_shares: bool, reason: str
 ) -> Rollout:
-    """Set the share of the devices that have all of `labels`. The key stays, so a larger share only adds."""
+    """Set the share of the devices that have all of `labels`. The key stays, so a larger share only adds.
+
+    A label share of 0 is an exclusion, which keeps its precedence unless `labels` has all of its labels.
+    """
     current = current or create_rollout(1.0)
+    exclusions = tuple(
+        share
+        for share in current.label_shares
+        if share.fraction == 0 and not share.labels.items() <= labels.items()
+    )
     if not labels:
-        return Rollout(current.key, fraction, current.label_shares if keeps_label_shares else (), reason)
-    shares = [share for share in current.label_shares if not labels.items() <= share.labels.items()]
-    if len(shares) >= MAX_LABEL_SHARE_COUNT:
+        return Rollout(
+            current.key, fraction, current.label_shares if keeps_label_shares else exclusions, reason
+        )
+    shares = [
+        share
+        for share in current.label_shares
+        if share not in exclusions and not labels.items() <= share.labels.items()
+    ]
+    if len(exclusions) + len(shares) >= MAX_LABEL_SHARE_COUNT:
         raise InputError(f"labels={labels} would exceed the limit of {MAX_LABEL_SHARE_COUNT} label shares")
-    return Rollout(current.key, current.fraction, (LabelShare(labels, fraction), *shares), reason)
+    return Rollout(
+        current.key, current.fraction, (*exclusions, LabelShare(labels, fraction), *shares), reason
+    )
 
 
 def format_labels(labels: Mapping[str, str]) -> str:
