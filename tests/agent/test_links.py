@@ -231,6 +231,7 @@ def test_revoked_device_learns_its_outcomes_and_then_retries_hourly():
     world.run_for(2 * HOUR)
     assert controller.agent.refusal_reason == RefusalReason.REVOKED
     assert set(controller.count_outcomes()) == {OutcomeCode.REVOKED}
+    assert not controller.agent.policy.may_act
     controller.requests.clear()
     world.run_for(3 * HOUR)
     assert len(controller.requests) <= 2 * 3

@@ -129,6 +129,9 @@ class Agent:
         if sent.is_hedge and sent.request.fetch is not None:
             self._follow_hedge(sent, reply, now)
         if isinstance(reply, Refusal):
+            if reply.reason == RefusalReason.REVOKED:  # no later change of the rollout reaches this device
+                self._sync.record_arm(False, sent.sent_time)
+                self._save_session(now)
             if sent.is_hedge:
                 return
             self.refusal_reason = reply.reason

@@ -100,10 +100,13 @@ class PolicySync:
         if reply.part is not None and reply.part.target_version >= self.highest_version_seen:
             self.accepts_status, self.needs_settings = reply.accepts_status, reply.needs_settings
             self.settings = (reply.settings or self.settings) if reply.accepts_status else None
+        self.record_arm(reply.may_act, sent_time)
+
+    def record_arm(self, may_act: bool, sent_time: float) -> None:
         if sent_time >= self._may_act_sent_time:
-            self._may_act_sent_time, self.may_act = sent_time, reply.may_act
-            if self.installed is not None and self.installed.may_act != reply.may_act:
-                self.installed = replace(self.installed, may_act=reply.may_act)
+            self._may_act_sent_time, self.may_act = sent_time, may_act
+            if self.installed is not None and self.installed.may_act != may_act:
+                self.installed = replace(self.installed, may_act=may_act)
 
     def record_rollback(self, request: Request, part: UpdatePart | None) -> bool:
         """Take a reply that reports a rollback. Return True if it invalidates a further version."""
