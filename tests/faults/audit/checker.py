@@ -1,0 +1,229 @@
+"""A second history checker. It imports nothing from fleetgrad, so the two cannot share a bug.
+
+Usage: python tests/faults/audit/checker.py HISTORY_DIRECTORY ARCHIVE...
+
+Read every replica's archive after the history has ended and the replicas have caught up. All history files must
+come from machines whose clocks differ by less than CLOCK_SKEW_SECONDS.
+"""
+
+import bisect
+import contextlib
+import hashlib
+import itertools
+import json
+import sqlite3
+import struct
+import sys
+import zlib
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import msgpack
+
+CLOCK_SKEW_SECONDS = 0.01
+APPLIED, CONFLICT, REVOKED, PENDING = 1, 5, 7, 16
+MANIFEST_RECORD = struct.Struct("<IIQ8sB")
+
+
+class Decision(NamedTuple):
+    digest: str
+    base_version: int
+    code: int
+    version: int
+
+
+def read_entries(path):
+    with contextlib.closing(
+        sqlite3.connect(f"{Path(path).resolve().as_uri()}?mode=ro", uri=True)
+    ) as database:
+        return [data for (data,) in database.execute("SELECT data FROM entries ORDER BY entry_index")]
+
+
+def read_events(directory):
+    for path in sorted(Path(directory).glob("*.jsonl")):
+        with path.open() as lines:
+            yield from map(json.loads, itertools.islice(lines, 1, None))
+
+
+def decode_manifest(data):
+    planes = zlib.decompress(data)
+    record_count, agent_index = len(planes) // MANIFEST_RECORD.size, 0
+    for index in range(record_count):
+        agent_delta, sequence, base_version, digest, code = MANIFEST_RECORD.unpack(
+            planes[index::record_count]
+        )
+        agent_index += agent_delta
+        yield agent_index, sequence, base_version, digest.hex(), code
+
+
+class Audit:
+    def __init__(self):
+        self.checked_counts, self.counts, self.violations = Counter(), Counter(), defaultdict(list)
+        self.names, self.agent_indexes, self.revoked_names = [None], {}, set()  # indexes start at 1
+        self.decisions, self.policy_digests = {}, {}
+        self.version = self.invalidation_version = 0
+        self.config, self.is_paused = {}, False
+
+    def check_promise(self, promise, is_kept, *evidence):
+        self.checked_counts[promise] += 1
+        if not is_kept:
+            self.violations[promise].append(repr(evidence))
+
+    def replay_archives(self, archives):
+        log = max(archives, key=len)
+        for replica_index, entries in enumerate(archives):
+            self.check_promise("total_order", entries == log[: len(entries)], "replica", replica_index)
+        majority_length = sorted(map(len, archives), reverse=True)[len(archives) // 2]
+        parent_hash = bytes(32)
+        for expected_index, data in enumerate(log[:majority_length], start=1):
+            index, stated_hash, _, _, (kind, *fields) = msgpack.decode(data[1:])
+            self.check_promise("total_order", (index, stated_hash) == (expected_index, parent_hash), index)
+            parent_hash = hashlib.blake2b(data, digest_size=32).digest()
+            self.counts[kind] += 1
+            self.replay_entry(kind, fields)
+
+    def replay_entry(self, kind, fields):
+        match kind, fields:
+            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config]):
+                self.config = config
+            case "enrolment", [devices, *_]:
+                for name, *_ in devices:
+                    if self.agent_indexes.setdefault(name, len(self.names)) == len(self.names):
+                        self.names.append(name)
+            case "revocation", [agent_indexes, *_]:
+                self.revoked_names.update(self.names[index] for index in agent_indexes)
+            case "pause", [reason]:
+                self.is_paused = bool(reason)
+            case ("rollback", [_, step, *_]) | ("job_update", [_, _, _, _, _, _, step, *_]) if step:
+                self.add_version(step)
+                self.invalidation_version = self.version
+            case "round", [round_index, step, manifest, pause_reason, _, _, adversary_bound, *_]:
+                applied_count = self.replay_manifest(manifest, step[0] if step else None)
+                if step:
+                    min_count = max(self.config["min_accepted_count"], adversary_bound + 1)
+                    is_allowed = applied_count >= min_count and not self.is_paused
+                    self.check_promise("pause_rule", is_allowed, round_index, applied_count, min_count)
+                    self.add_version(step)
+                else:
+                    self.check_promise("pause_rule", pause_reason and not applied_count, round_index)
+                    self.counts["paused " + pause_reason.split(":")[0]] += 1
+
+    def add_version(self, step):
+        self.check_promise("total_order", step[0] > self.version, step[0], self.version)
+        self.version, self.policy_digests[step[0]] = step[0], step[2].hex()
+
+    def get_min_base_version(self):
+        return max(self.version - self.config["max_version_lag"], self.invalidation_version)
+
+    def replay_manifest(self, manifest, version):
+        """Return the number of applied submissions."""
+        applied_names = set()
+        for agent_index, sequence, base_version, digest, code in decode_manifest(manifest):
+            name = self.names[agent_index]
+            self.check_promise("at_most_once", (name, sequence) not in self.decisions, name, sequence)
+            self.decisions[name, sequence] = Decision(digest, base_version, code, version)
+            if code == APPLIED:
+                is_fresh = self.get_min_base_version() <= base_version <= self.version
+                self.check_promise("version_lag", is_fresh, name, sequence, base_version, version)
+                is_eligible = name not in self.revoked_names and name not in applied_names
+                self.check_promise("manifest_authentic", is_eligible, name, version)
+                applied_names.add(name)
+        return len(applied_names)
+
+    def replay_events(self, events):
+        requests, sent, outcomes, highest_versions = {}, set(), {}, defaultdict(int)
+        observations, head_reads = [], []
+
+        def observe_policy(time, name, version, digest):
+            self.check_promise(
+                "version_durable", version == 0 or version in self.policy_digests, name, version
+            )
+            expected_digest = self.policy_digests.setdefault(version, digest)
+            self.check_promise("version_immutable", digest == expected_digest, name, version)
+            observations.append((time, version))
+            highest_versions[name] = max(highest_versions[name], version)
+
+        for kind, time, name, *fields in events:
+            self.counts[kind] += 1
+            if kind == "request":
+                counter, _, target_version, submission, queries = fields
+                digests = defaultdict(list)
+                for sequence, digest, *_ in [*queries, submission] if submission else queries:
+                    digests[sequence].append(digest)
+                requests[name, counter] = time, target_version, digests, highest_versions[name]
+                if submission:
+                    sent.add((name, *submission))
+            elif kind == "policy":
+                self.check_promise("monotonic_versions", fields[0] >= highest_versions[name], name, time)
+                observe_policy(time, name, *fields)
+            elif kind == "reply":
+                counter, _, reply_outcomes, part = fields
+                send_time, target_version, digests, highest_version = requests[name, counter]
+                remaining_digests = {sequence: iter(values) for sequence, values in digests.items()}
+                for sequence, code, value in reply_outcomes:
+                    key = name, sequence, next(remaining_digests[sequence])
+                    self.check_outcome(
+                        outcomes, key, (code, value if code == APPLIED else 0), send_time, time
+                    )
+                    if code == APPLIED:
+                        observations.append((time, value))
+                if part:
+                    observe_policy(time, name, *part)
+                    if target_version == 0:
+                        self.check_promise("monotonic_versions", part[0] >= highest_version, name, time)
+                        head_reads.append((send_time, name, part[0]))
+        for (name, sequence), decision in self.decisions.items():
+            was_sent = (name, sequence, decision.digest, decision.base_version) in sent
+            self.check_promise("manifest_authentic", was_sent, name, sequence, decision)
+        self.counts["acknowledged"] = sum(outcome[0] == APPLIED for outcome, _ in outcomes.values())
+        self.check_head_reads(sorted(observations), head_reads)
+
+    def check_outcome(self, outcomes, key, outcome, send_time, reply_time):
+        (name, sequence, digest), (code, version) = key, outcome
+        if code == REVOKED:
+            self.check_promise("outcome_committed", name in self.revoked_names, key)
+            return
+        if key in outcomes and (code < PENDING or outcomes[key][1] < send_time):
+            self.check_promise("outcome_final", outcomes[key][0] == outcome, key, outcomes[key], outcome)
+        if code >= PENDING:
+            return
+        outcomes.setdefault(key, (outcome, reply_time))
+        decision = self.decisions.get((name, sequence))
+        if decision and decision.digest == digest:
+            is_committed = code == decision.code and (code != APPLIED or version == decision.version)
+        else:
+            is_committed = decision and code == CONFLICT
+        self.check_promise("outcome_committed", is_committed, key, outcome, decision)
+
+    def check_head_reads(self, observations, head_reads):
+        times = [time for time, _ in observations]
+        highest_versions = list(
+            itertools.accumulate((version for _, version in observations), max, initial=0)
+        )
+        for send_time, name, version in head_reads:
+            min_version = highest_versions[bisect.bisect_left(times, send_time - CLOCK_SKEW_SECONDS)]
+            self.check_promise(
+                "latest_version", version >= min_version, name, send_time, version, min_version
+            )
+
+
+def audit_history(events, archives):
+    audit = Audit()
+    audit.replay_archives(archives)
+    audit.replay_events(events)
+    return {
+        "version": audit.version,
+        "counts": audit.counts,
+        "checked_counts": audit.checked_counts,
+        "violation_counts": {promise: len(evidence) for promise, evidence in audit.violations.items()},
+        "examples": {promise: evidence[:3] for promise, evidence in audit.violations.items()},
+    }
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    report = audit_history(read_events(sys.argv[1]), [read_entries(path) for path in sys.argv[2:]])
+    print(json.dumps(report))
+    sys.exit(bool(report["violation_counts"]))

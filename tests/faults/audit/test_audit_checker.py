@@ -1,0 +1,84 @@
+"""The audit's checker accepts the histories of the fault model, and names each seeded violation."""
+
+import copy
+import json
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.coordinator.entries import Round, decode_entry, encode_entry
+from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.simulation.faults.model.schedule import _Schedule
+from tests.faults.audit.checker import audit_history
+
+
+def record_history(seed):
+    schedule = _Schedule(seed, has_icmp_errors=False)
+    schedule.run_faulty_rounds(10)
+    schedule.run_recovery()
+    events = json.loads(msgspec.json.encode(schedule._listener.events))
+    return events, schedule._replicas[0].archive.read_entries(1, len(schedule._log))
+
+
+@pytest.fixture(scope="module")
+def recording():
+    return record_history(0)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_model_history_has_no_violation(seed):
+    events, log = record_history(seed)
+    report = audit_history(events, [log, log, log[:1]])
+    assert report["examples"] == {}
+    assert report["counts"]["acknowledged"] > 0
+
+
+def test_version_on_a_minority_and_diverged_replica_are_found(recording):
+    events, log = recording
+    assert "version_durable" in audit_history(events, [log, log[:2], log[:2]])["violation_counts"]
+    assert list(audit_history(events, [log, log, [*log[:2], log[3]]])["violation_counts"]) == ["total_order"]
+
+
+@pytest.mark.parametrize(
+    "promise",
+    ["version_immutable", "monotonic_versions", "latest_version", "outcome_committed", "outcome_final"],
+)
+def test_seeded_reply_is_found(recording, promise):
+    events, log = copy.deepcopy(recording)
+    time = events[-1][1] + 1
+    policies = sorted((event[3:], event[2]) for event in events if event[0] == "policy")
+    (oldest_policy, _), (newest_policy, name) = policies[0], policies[-1]
+    part, queries, outcomes = None, [], []
+    match promise:
+        case "version_immutable":
+            part = [newest_policy[0], oldest_policy[1]]
+        case "monotonic_versions":
+            part = oldest_policy
+        case "latest_version":
+            part, name = oldest_policy, "new-agent"
+        case "outcome_committed":
+            queries, outcomes = [[10**6, "00"]], [[10**6, OutcomeCode.APPLIED, 1]]
+        case "outcome_final":
+            queries = [[10**6, "00"]] * 2
+            outcomes = [[10**6, OutcomeCode.STALE, 0], [10**6, OutcomeCode.FILTERED, 0]]
+    events += [["request", time, name, 0, 0, 0, None, queries], ["reply", time, name, 0, 0, outcomes, part]]
+    assert promise in audit_history(events, [log])["violation_counts"]
+
+
+@pytest.mark.parametrize(
+    ("promise", "change_records"),
+    [
+        ("at_most_once", lambda records: records + records[:1]),
+        ("version_lag", lambda records: [record._replace(base_version=0) for record in records]),
+        ("manifest_authentic", lambda records: [record._replace(digest=bytes(8)) for record in records]),
+        ("pause_rule", lambda records: records[:1]),
+    ],
+)
+def test_seeded_manifest_is_found(recording, promise, change_records):
+    events, log = recording
+    entry = next(e for e in map(decode_entry, reversed(log)) if isinstance(e.body, Round) and e.step)
+    body = replace(entry.body, manifest=encode_manifest(change_records(decode_manifest(entry.body.manifest))))
+    changed_log = [*log[: entry.index], encode_entry(replace(entry, body=body)), *log[entry.index + 1 :]]
+    assert promise in audit_history(events, [changed_log])["violation_counts"]
