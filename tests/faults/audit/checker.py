@@ -2,8 +2,8 @@
 
 Usage: python tests/faults/audit/checker.py HISTORY_DIRECTORY ARCHIVE...
 
-Read every replica's archive after the history has ended and the replicas have caught up. All history files must
-come from machines whose clocks differ by less than CLOCK_SKEW_SECONDS.
+Read every replica's archive after the history has ended and the replicas have caught up. All history files
+must come from machines whose clocks differ by less than CLOCK_SKEW_SECONDS.
 """
 
 import bisect

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.entries import Round, decode_entry, encode_entry
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
 from fleetgrad.protocol.messages import OutcomeCode
-from fleetgrad.simulation.faults.model.schedule import _Schedule
 from tests.faults.audit.checker import audit_history
+from tests.faults.model.schedule import _Schedule
 
 
 def record_history(seed):
