@@ -22,9 +22,9 @@ from examples.controller.run_controller import SimulatedBuilding, run_hour
 from fleetgrad.agent.building import BuildingController
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem
 from fleetgrad.envs.factory import create_task
+from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.imitation import create_initial_coefficients

@@ -12,9 +12,9 @@ from pathlib import Path
 import numpy as np
 
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.config.weights_file import read_parameters
 from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.policy.weights import read_parameters
 from fleetgrad.reports.buildings import ControllerTrace
 from fleetgrad.reports.evaluation import create_controllers
 from fleetgrad.reports.fleet_load import continue_problem

@@ -17,8 +17,8 @@ from matplotlib.figure import Figure
 from threadpoolctl import threadpool_limits
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.envs.buildings.episodes import BuildingEpisodes
 from fleetgrad.envs.factory import create_task
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.pathwise import iterate_pathwise_terms
 from fleetgrad.estimation.trajectories import run_episodes
 from fleetgrad.learning.factory import create_basis

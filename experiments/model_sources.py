@@ -4,8 +4,8 @@ fleetgrad simulate scenarios/murrow.toml --attack none --set environment.name=ex
 """
 
 from fleetgrad.config.environment import EnvironmentConfig
-from fleetgrad.envs.buildings.fitting import create_nameplate_models
 from fleetgrad.envs.buildings.task import BuildingEpisodes, BuildingTask
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models
 
 
 class FittedModels(BuildingTask):

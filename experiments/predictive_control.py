@@ -13,10 +13,10 @@ import numpy as np
 from scipy.optimize import minimize
 
 from fleetgrad.config.environment import EnvironmentConfig
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.fitting import create_nameplate_models
-from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, SETPOINT_RANGE, ControlProblem
 from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models
+from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH, SETPOINT_RANGE, ControlProblem
 
 
 def plan_cooling(drops, deviations, cooling_prices, discomfort_prices, limits):

@@ -14,7 +14,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.envs.buildings.observations import OBSERVATION_SCHEMA
+from fleetgrad.estimation.building_model.observations import OBSERVATION_SCHEMA
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE, ListSuspects
 from fleetgrad.server.admin.devices import SIMULATED_NAME_PREFIX
 from fleetgrad.server.admin.suspects import list_suspects

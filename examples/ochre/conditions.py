@@ -8,9 +8,9 @@ import numpy as np
 
 from fleetgrad.config.environment import CalendarConfig, RewardConfig
 from fleetgrad.envs.buildings.calendar import read_calendar
-from fleetgrad.envs.buildings.days import HOUR_COUNT, Days, draw_forecast
-from fleetgrad.envs.buildings.population import Nameplate
-from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, REFERENCE_FLOOR_AREA
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, draw_forecast
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH, REFERENCE_FLOOR_AREA
 
 CALENDAR_DIRECTORY = Path(__file__).parents[1] / "own_calendar"
 HOUSES = ("bldg0112631-up00", "bldg0112631-up11", "BEopt_example")  # every house that OCHRE ships

@@ -27,10 +27,10 @@ from conditions import (
 )
 from house import WEATHER_FILE, House
 
-from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
-from fleetgrad.envs.buildings.fitting import select_rows
-from fleetgrad.envs.buildings.observations import Observer
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE
+from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
+from fleetgrad.estimation.building_model.fitting import select_rows
+from fleetgrad.estimation.building_model.observations import Observer
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE
 
 
 def run_house(name, controller, policy_path):

@@ -31,11 +31,11 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.job import create_device_settings
-from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
 from fleetgrad.envs.buildings.calendar import read_calendar
-from fleetgrad.envs.buildings.days import HOUR_COUNT, Days, draw_events, draw_forecast
-from fleetgrad.envs.buildings.fitting import select_rows
 from fleetgrad.envs.factory import create_task
+from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, draw_events, draw_forecast
+from fleetgrad.estimation.building_model.fitting import select_rows
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.coefficients import Coefficients
 

@@ -39,14 +39,14 @@ from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_con
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.envs.buildings.baselines import (
+from fleetgrad.estimation.building_model.baselines import (
     create_precooling_planner,
     plan_tuned_precooling,
     tune_precooling,
 )
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.fitting import select_rows
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.fitting import select_rows
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE
 from fleetgrad.policy.basis import BlockBasis
 
 TRAINING_DAY_COUNT = 14

@@ -13,9 +13,9 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.envs.buildings.fitting import create_nameplate_models
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models
 from fleetgrad.estimation.day_records import DayRecord
 from fleetgrad.estimation.own_building import Reward
 from fleetgrad.learning.factory import create_basis

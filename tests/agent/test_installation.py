@@ -44,7 +44,8 @@ def test_distribution_runs_with_only_numpy_and_pynacl(tmp_path, identity):
         (tmp_path / origin.name).symlink_to(origin)
     write_identity(tmp_path / "provisioning.json", identity)
     modules = ", ".join(
-        f"fleetgrad.agent.{path.stem}" for path in (tmp_path / "fleetgrad/agent").glob("[a-z]*.py")
+        ".".join(path.relative_to(tmp_path).with_suffix("").parts)
+        for path in (tmp_path / "fleetgrad").rglob("[a-z]*.py")
     )
     # With -S, the interpreter does not see site-packages.
     options = {

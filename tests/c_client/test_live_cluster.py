@@ -23,12 +23,12 @@ from fleetgrad.bench.controllers.relay import DelayRelay
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.config.weights_file import convert_to_tensors
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.envs.factory import create_task
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.network import select_actions
-from fleetgrad.policy.weights import convert_to_tensors
 from tests.coordinator.job_harness import write_scenario
 from tests.server.harness import run_command
 

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from safetensors.numpy import save_file
 
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
+from fleetgrad.config.weights_file import convert_to_tensors
 from fleetgrad.envs.factory import create_task
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.policy.weights import convert_to_tensors
 from tests.server.harness import JOB
 
 TANK_JOB = replace(JOB, environment=EnvironmentConfig(name=f"{__name__}:Tank", horizon=200))

@@ -9,13 +9,13 @@ from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import JobConfig, load_scenario
 from fleetgrad.coordinator.job import Job
 from fleetgrad.coordinator.job_inputs import capture_job, capture_job_update, load_job
-from fleetgrad.envs.buildings.baselines import TUNED_ALL_YEAR_SCHEDULES, plan_tuned_precooling
 from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
-from fleetgrad.envs.buildings.episodes import BuildingEpisodes
-from fleetgrad.envs.buildings.fitting import create_nameplate_models
-from fleetgrad.envs.buildings.problem import ControlProblem, compute_setpoints
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.baselines import TUNED_ALL_YEAR_SCHEDULES, plan_tuned_precooling
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models
+from fleetgrad.estimation.building_model.problem import ControlProblem, compute_setpoints
 
 CONFIG = load_scenario(Path("scenarios/year.toml")).environment
 TASK = create_task(CONFIG)

@@ -7,11 +7,11 @@ from scipy.integrate import solve_ivp
 
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig, SimulatorConfig
 from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
-from fleetgrad.envs.buildings.days import Events
-from fleetgrad.envs.buildings.observations import Observer
-from fleetgrad.envs.buildings.population import BUILDING_TYPES
-from fleetgrad.envs.buildings.problem import ControlProblem
 from fleetgrad.envs.factory import create_task
+from fleetgrad.estimation.building_model.days import Events
+from fleetgrad.estimation.building_model.observations import Observer
+from fleetgrad.estimation.building_model.population import BUILDING_TYPES
+from fleetgrad.estimation.building_model.problem import ControlProblem
 
 TASK = create_task(EnvironmentConfig())
 INDEXES = np.arange(400)

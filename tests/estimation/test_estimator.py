@@ -6,6 +6,7 @@ from safetensors.numpy import save_file
 
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.config.weights_file import convert_to_tensors
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.advantages import (
@@ -16,7 +17,6 @@ from fleetgrad.estimation.advantages import (
 from fleetgrad.estimation.estimator import compute_full_gradient, estimate_full_gradients
 from fleetgrad.estimation.trajectories import Trajectories, collect_trajectories
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.policy.weights import convert_to_tensors
 from tests.learning.harness import Fleet, TrackingTask
 
 

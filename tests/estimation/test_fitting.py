@@ -3,13 +3,13 @@ from dataclasses import fields, replace
 import numpy as np
 
 from fleetgrad.config.environment import EnvironmentConfig
-from fleetgrad.envs.buildings.baselines import TUNED_SCHEDULE, plan_tuned_precooling
-from fleetgrad.envs.buildings.fitting import create_nameplate_models, fit_models
-from fleetgrad.envs.buildings.problem import ControlProblem
 from fleetgrad.envs.buildings.simulated_logs import simulate_log
 from fleetgrad.envs.factory import create_task
-from fleetgrad.envs.hashing import derive_member_keys
-from fleetgrad.envs.task import get_training_task
+from fleetgrad.estimation.building_model.baselines import TUNED_SCHEDULE, plan_tuned_precooling
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models, fit_models
+from fleetgrad.estimation.building_model.problem import ControlProblem
+from fleetgrad.estimation.episode_source import get_training_task
+from fleetgrad.estimation.hashing import derive_member_keys
 
 TASK = create_task(EnvironmentConfig())
 MEMBERS = np.arange(100)

@@ -5,9 +5,9 @@ from fleetgrad.agent.policy_sync import PolicySync
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.updates import UpdateSource
-from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions

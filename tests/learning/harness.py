@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
-from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.estimation.estimator import estimate_block_gradients
+from fleetgrad.estimation.hashing import derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext

@@ -7,9 +7,9 @@ from matplotlib.image import imread
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.envs.buildings.baselines import TUNED_ALL_YEAR_SCHEDULES
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.baselines import TUNED_ALL_YEAR_SCHEDULES
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.heads import MEAN_LIMIT

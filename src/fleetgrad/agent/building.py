@@ -15,12 +15,16 @@ from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.agent.thermostat import Origin, Thermostat
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.baselines import Schedule, plan_schedule_actions, plan_tuned_precooling
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.observations import ALL_YEAR_OBSERVATION_SCHEMA
-from fleetgrad.envs.buildings.population import Nameplate
-from fleetgrad.envs.buildings.problem import MIN_DEADBAND, SETPOINT_RANGE, compute_setpoints
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.baselines import (
+    Schedule,
+    plan_schedule_actions,
+    plan_tuned_precooling,
+)
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.problem import MIN_DEADBAND, SETPOINT_RANGE, compute_setpoints
 from fleetgrad.estimation.day_records import (
     DayPlan,
     DayRecord,

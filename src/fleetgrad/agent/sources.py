@@ -9,7 +9,7 @@ import numpy as np
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.task import EpisodeSource
+from fleetgrad.estimation.episode_source import EpisodeSource
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.spec import PolicySpec

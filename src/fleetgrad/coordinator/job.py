@@ -15,8 +15,8 @@ from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, JobPart, JobUpdate, Step, hash_job
 from fleetgrad.envs.probe import find_probe_difference
-from fleetgrad.envs.task import ObservationField
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import ObservationField
 from fleetgrad.protocol.messages import DeviceSettings
 
 ReadEntry = Callable[[int], Entry]

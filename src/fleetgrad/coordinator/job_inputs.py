@@ -22,12 +22,13 @@ from fleetgrad.coordinator.job import (
     list_job_changes,
 )
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
-from fleetgrad.envs.buildings.observations import ALL_YEAR_OBSERVATION_SCHEMA
 from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import find_probe_difference, run_probe
-from fleetgrad.envs.task import ObservationField, Task
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
+from fleetgrad.estimation.episode_source import ObservationField
 from fleetgrad.learning.factory import create_basis, create_learner, resolve_job
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_encoded_size

@@ -11,9 +11,9 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.files import convert_table
-from fleetgrad.envs.buildings.days import HOUR_COUNT
 from fleetgrad.envs.buildings.task import BuildingEpisodes, BuildingTask
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
 
 
 class BuildingEnvironment(gymnasium.Env[FloatArray, FloatArray]):

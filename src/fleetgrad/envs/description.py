@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from fleetgrad.envs.task import DescribedTask, ObservationField, Task
+from fleetgrad.envs.task import DescribedTask, Task
+from fleetgrad.estimation.episode_source import ObservationField
 
 
 class TaskDescription(NamedTuple):

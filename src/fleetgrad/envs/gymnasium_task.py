@@ -17,10 +17,11 @@ from gymnasium.wrappers.utils import RunningMeanStd
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.files import import_object
-from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.envs.observation_scaling import choose_scaling
-from fleetgrad.envs.task import ObservationField, Population, Task
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import ObservationField, Population
+from fleetgrad.estimation.hashing import derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.policy.spec import ActionKind
 
 Environment: TypeAlias = gymnasium.Env[Any, Any]

@@ -9,7 +9,8 @@ from typing import get_args
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.task import Population, Task
+from fleetgrad.envs.task import Task
+from fleetgrad.estimation.episode_source import Population
 from fleetgrad.policy.generator import generate_words
 
 _POPULATIONS: tuple[Population, ...] = get_args(Population)

@@ -10,12 +10,12 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, Days, Events, Weather, select_heating_days
-from fleetgrad.envs.buildings.fitting import BuildingLog
-from fleetgrad.envs.buildings.observations import Observer
-from fleetgrad.envs.buildings.population import Nameplate
-from fleetgrad.envs.buildings.thermal import compute_heating_limit
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, Events, Weather, select_heating_days
+from fleetgrad.estimation.building_model.fitting import BuildingLog
+from fleetgrad.estimation.building_model.observations import Observer
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.thermal import compute_heating_limit
 
 _PLAN_RANGES = {
     "outdoor_temperatures": (-60, 60),

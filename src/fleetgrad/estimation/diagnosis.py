@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.fitting import (
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.fitting import (
     LOAD_RATIO_STD,
     PRIOR_STD,
     TEMPERATURE_STD,
@@ -14,7 +14,7 @@ from fleetgrad.envs.buildings.fitting import (
     create_nameplate_models,
     fit_models,
 )
-from fleetgrad.envs.buildings.population import Nameplate
+from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.day_records import DayRecord, create_log
 from fleetgrad.protocol.messages import DeviceFault
 

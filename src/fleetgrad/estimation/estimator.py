@@ -7,18 +7,18 @@ from typing import NamedTuple, NotRequired, TypedDict, Unpack, cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import (
-    DifferentiableEpisodes,
-    EpisodeBatch,
-    EpisodeSource,
-    Population,
-    get_training_task,
-)
 from fleetgrad.estimation.advantages import (
     assign_seed_indexes,
     compute_advantages,
     compute_return_residuals,
     subtract_seed_baseline,
+)
+from fleetgrad.estimation.episode_source import (
+    DifferentiableEpisodes,
+    EpisodeBatch,
+    EpisodeSource,
+    Population,
+    get_training_task,
 )
 from fleetgrad.estimation.pathwise import iterate_pathwise_terms
 from fleetgrad.estimation.trajectories import (

@@ -6,13 +6,13 @@ from typing import ClassVar, NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.buildings import days
-from fleetgrad.envs.buildings.episodes import BuildingEpisodes
-from fleetgrad.envs.buildings.fitting import FittedModels, select_rows
-from fleetgrad.envs.buildings.population import Nameplate
-from fleetgrad.envs.buildings.problem import ControlProblem
-from fleetgrad.envs.hashing import derive_keys, derive_member_keys, draw_uniform
-from fleetgrad.envs.task import Population
+from fleetgrad.estimation.building_model import days
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.fitting import FittedModels, select_rows
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.problem import ControlProblem
+from fleetgrad.estimation.episode_source import Population
+from fleetgrad.estimation.hashing import derive_keys, derive_member_keys, draw_uniform
 
 _SYNTHETIC_EVENT_DAY_COUNT = 14
 """A short log may have no event yet, so synthetic events have the weight of this many logged days."""

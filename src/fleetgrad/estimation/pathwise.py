@@ -8,8 +8,8 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.task import DifferentiableEpisodes
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import DifferentiableEpisodes
 from fleetgrad.estimation.trajectories import StepTerms, Trajectories
 from fleetgrad.policy.heads import GaussianHead
 from fleetgrad.policy.network import backpropagate, split_layers

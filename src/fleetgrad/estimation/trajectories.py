@@ -8,7 +8,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.task import EpisodeBatch, Population, Task
+from fleetgrad.estimation.episode_source import EpisodeBatch, EpisodeSource, Population
 from fleetgrad.policy.heads import SampleArray, create_head
 from fleetgrad.policy.network import compute_activations, select_actions, split_layers
 from fleetgrad.policy.spec import PolicySpec
@@ -73,7 +73,7 @@ class StepTerms(NamedTuple):
 def collect_trajectories(
     spec: PolicySpec,
     parameters: MemberParameters,
-    task: Task,
+    task: EpisodeSource,
     member_indexes: IntArray | Sequence[int],
     rng: np.random.Generator,
     *,

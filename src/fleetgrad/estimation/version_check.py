@@ -8,10 +8,10 @@ from enum import IntEnum
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.baselines import Schedule, plan_schedule_actions
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.episodes import BuildingEpisodes
-from fleetgrad.envs.buildings.problem import ControlProblem
+from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.problem import ControlProblem
 from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.policy.spec import PolicySpec
 

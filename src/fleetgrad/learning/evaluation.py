@@ -1,7 +1,8 @@
 """The return of the deployed policy, by default on the held-out population."""
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import Population, Task
+from fleetgrad.envs.task import Task
+from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.policy.spec import PolicySpec
 

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from fleetgrad.config.learning import MAX_BLOCK_COUNT, LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.config.weights_file import read_parameters
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.interface import Learner
@@ -13,7 +14,6 @@ from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.policy.basis import BlockBasis, compute_parameter_digest
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.policy.weights import read_parameters
 from fleetgrad.protocol.messages import MAX_BLOCKS_PER_SUBMISSION, MAX_GRADIENT_BYTES_PER_SUBMISSION
 
 _DEFAULT_ACTION_STD = 0.3

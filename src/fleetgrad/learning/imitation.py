@@ -13,10 +13,14 @@ from threadpoolctl import threadpool_limits
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.files import import_object
 from fleetgrad.config.learning import PolicyConfig
-from fleetgrad.envs.buildings.baselines import Schedule, plan_schedule_actions, plan_tuned_precooling
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.baselines import (
+    Schedule,
+    plan_schedule_actions,
+    plan_tuned_precooling,
+)
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.heads import GaussianHead

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS
-from fleetgrad.envs.buildings.problem import ControlProblem, Transition
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS
+from fleetgrad.estimation.building_model.problem import ControlProblem, Transition
 from fleetgrad.reports.statistics import Comparison, compare_controllers
 
 REBOUND_HOURS = 2

@@ -7,11 +7,11 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
-from fleetgrad.envs.buildings.episodes import BuildingEpisodes
-from fleetgrad.envs.buildings.problem import ControlProblem, Transition
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.problem import ControlProblem, Transition
 from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.policy.heads import create_head

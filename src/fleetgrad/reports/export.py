@@ -9,13 +9,13 @@ from safetensors import safe_open
 from safetensors.numpy import save
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.config.weights_file import convert_to_tensors, read_parameters
 from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.task import DescribedTask, Task
 from fleetgrad.errors import InputError
 from fleetgrad.policy.basis import compute_parameter_digest
 from fleetgrad.policy.heads import MEAN_LIMIT
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.policy.weights import convert_to_tensors, read_parameters
 
 FORMAT_VERSION = "1"
 _OUTPUT_RULES = {

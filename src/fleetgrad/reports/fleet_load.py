@@ -6,9 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.problem import ControlProblem, Transition
 from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.problem import ControlProblem, Transition
 from fleetgrad.reports.statistics import Comparison, compare_mean_statistics
 
 Controller = Callable[[ControlProblem], list[Transition]]

@@ -7,10 +7,10 @@ import numpy as np
 from onnx import NodeProto, TensorProto, checker, helper, numpy_helper
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.task import ObservationField
+from fleetgrad.config.weights_file import convert_to_tensors
+from fleetgrad.estimation.episode_source import ObservationField
 from fleetgrad.policy.heads import MEAN_LIMIT
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.policy.weights import convert_to_tensors
 
 _OPSET_VERSION = 13  # old enough for embedded runtimes
 

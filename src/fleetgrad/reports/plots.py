@@ -10,8 +10,8 @@ from matplotlib.figure import Figure
 from matplotlib.patches import Patch
 from matplotlib.ticker import MultipleLocator
 
-from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH
 from fleetgrad.reports.evaluation import PolicyReport
 from fleetgrad.reports.fleet_load import LoadProfile
 from fleetgrad.reports.statistics import Comparison, Estimate

@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.baselines import Schedule, plan_schedule_actions
-from fleetgrad.envs.buildings.problem import ControlProblem
 from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
+from fleetgrad.estimation.building_model.problem import ControlProblem
 from fleetgrad.estimation.version_check import (
     CHECK_SEEDS,
     Choice,

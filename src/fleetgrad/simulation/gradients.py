@@ -17,8 +17,9 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.envs.factory import create_task
-from fleetgrad.envs.task import Task, get_training_task
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis, resolve_job
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext

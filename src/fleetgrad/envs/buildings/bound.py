@@ -11,9 +11,9 @@ from scipy import sparse
 from scipy.optimize import linprog
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.problem import COMFORT_HALF_WIDTH, ControlProblem
-from fleetgrad.envs.buildings.thermal import ThermalModel
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH, ControlProblem
+from fleetgrad.estimation.building_model.thermal import ThermalModel
 
 _TANGENT_POINTS = np.concatenate([[0.0], np.geomspace(0.04, 12, 15)])  # K or kW
 # The maximum of the tangents is piecewise linear: slope 2 p around each point p, up to the midpoints.

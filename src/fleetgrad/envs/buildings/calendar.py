@@ -12,12 +12,12 @@ from numpy.typing import NDArray
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import MIN_CALENDAR_DAYS, CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, load_time_zone
-from fleetgrad.envs.buildings.days import CALENDAR_STREAM, HOURS, Events, Weather
 from fleetgrad.envs.buildings.events_file import read_events
 from fleetgrad.envs.buildings.tariff_file import read_prices
 from fleetgrad.envs.buildings.weather_file import read_weather
-from fleetgrad.envs.hashing import Keys, draw_uniform
-from fleetgrad.envs.task import Population
+from fleetgrad.estimation.building_model.days import CALENDAR_STREAM, HOURS, Events, Weather
+from fleetgrad.estimation.episode_source import Population
+from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 _MIN_SUMMER_DAY_TEMPERATURE, _MIN_SUMMER_MEAN_TEMPERATURE = 10, 18  # °C
 

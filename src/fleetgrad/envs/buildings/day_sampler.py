@@ -7,8 +7,8 @@ normalization would scale down the few gradients that contain one, and the polic
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.buildings.days import CALENDAR_STREAM
-from fleetgrad.envs.hashing import Keys, draw_uniform
+from fleetgrad.estimation.building_model.days import CALENDAR_STREAM
+from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 _UNIFORM_SHARE = 0.2
 

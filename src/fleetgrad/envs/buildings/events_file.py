@@ -10,8 +10,8 @@ from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Schema
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
 from fleetgrad.config.tables import Table, normalize_name
-from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Events
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Events
 
 _SCHEMA = Schema(
     TIME_PATTERNS

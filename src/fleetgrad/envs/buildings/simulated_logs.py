@@ -6,11 +6,17 @@ from dataclasses import replace
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.buildings.baselines import plan_tuned_precooling
-from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, LOG_STREAM
-from fleetgrad.envs.buildings.fitting import BuildingLog, FittedModels, fit_models, select_rows, simulate_days
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem, compute_setpoints
-from fleetgrad.envs.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, LOG_STREAM
+from fleetgrad.estimation.building_model.fitting import (
+    BuildingLog,
+    FittedModels,
+    fit_models,
+    select_rows,
+    simulate_days,
+)
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem, compute_setpoints
+from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
 
 LOG_DAY_COUNT = 7
 _FIRST_LOG_SEED = 2**40

@@ -7,17 +7,17 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
-from fleetgrad.envs.buildings import baselines, days
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.day_sampler import DaySampler
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.episodes import BuildingEpisodes
-from fleetgrad.envs.buildings.observations import ALL_YEAR_OBSERVATION_SCHEMA, OBSERVATION_SCHEMA
-from fleetgrad.envs.buildings.population import BUILDING_TYPES, draw_buildings
-from fleetgrad.envs.buildings.problem import SETPOINT_RANGE, ControlProblem
 from fleetgrad.envs.buildings.simulated_logs import FittedModelCache
-from fleetgrad.envs.hashing import derive_keys, derive_member_keys
-from fleetgrad.envs.task import Population
+from fleetgrad.estimation.building_model import baselines, days
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA, OBSERVATION_SCHEMA
+from fleetgrad.estimation.building_model.population import BUILDING_TYPES, draw_buildings
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem
+from fleetgrad.estimation.episode_source import Population
+from fleetgrad.estimation.hashing import derive_keys, derive_member_keys
 from fleetgrad.policy.spec import ActionKind
 
 __all__ = ["BuildingEpisodes", "BuildingTask"]

@@ -11,8 +11,8 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.intervals import HOUR_SECONDS
 from fleetgrad.config.tables import read_text, split_rows
-from fleetgrad.envs.buildings.days import Weather
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.days import Weather
 
 _HEADER_LINE_COUNT = 8
 # (field index, lowest, highest). The format marks missing values with 99.9 °C and 9999 Wh/m².

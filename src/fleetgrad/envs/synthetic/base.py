@@ -8,8 +8,8 @@ from typing import ClassVar, NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
-from fleetgrad.envs.task import Population
+from fleetgrad.estimation.episode_source import Population
+from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.policy.spec import ActionKind
 
 _GROUP_STREAM = 100

@@ -5,8 +5,8 @@ import math
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.hashing import draw_uniform
 from fleetgrad.envs.synthetic.base import FixedLengthEpisodes, Rows, SyntheticTask
+from fleetgrad.estimation.hashing import draw_uniform
 
 # By group, in kW.
 _SOLAR_PEAKS = np.array([0.0, 5.0, 1.0])

@@ -3,8 +3,8 @@
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.hashing import draw_uniform
 from fleetgrad.envs.synthetic.base import FixedLengthEpisodes, Rows, SyntheticTask
+from fleetgrad.estimation.hashing import draw_uniform
 
 # By group.
 _VALVE_GAINS = np.array([0.6, 0.3, -0.5])

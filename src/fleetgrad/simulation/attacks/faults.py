@@ -5,7 +5,8 @@ from functools import partial
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.buildings.task import BuildingEpisodes
-from fleetgrad.envs.task import EpisodeBatch, Task
+from fleetgrad.envs.task import Task
+from fleetgrad.estimation.episode_source import EpisodeBatch
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.wrappers import ForwardedEpisodes, wrap_episodes

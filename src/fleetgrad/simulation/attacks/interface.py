@@ -10,7 +10,8 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.scenario import Scenario
-from fleetgrad.envs.task import Population, Task
+from fleetgrad.envs.task import Task
+from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.basis import BlockBasis

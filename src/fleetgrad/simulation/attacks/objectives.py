@@ -7,8 +7,9 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.buildings.task import BuildingEpisodes
-from fleetgrad.envs.task import EpisodeBatch, Task
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import EpisodeBatch
 from fleetgrad.simulation.attacks.formulas import SignFlip
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.wrappers import (

@@ -9,7 +9,7 @@ import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import Population
+from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, compute_parameter_gradient, split_layers

@@ -7,8 +7,9 @@ from typing import Any, cast
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.task import DifferentiableEpisodes, EpisodeBatch, Population, Task
+from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import DifferentiableEpisodes, EpisodeBatch, Population
 
 EpisodeStarter = Callable[[Population, IntArray, IntArray], EpisodeBatch]
 _SAMPLED_MEMBER_COUNT = 4000

@@ -11,9 +11,13 @@ from typing import Any, NamedTuple, TypeVar, cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, Days
-from fleetgrad.envs.buildings.population import BuildingParameters, Nameplate
-from fleetgrad.envs.buildings.thermal import NOMINAL_CARNOT_FRACTION, ThermalModel, create_thermal_model
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days
+from fleetgrad.estimation.building_model.population import BuildingParameters, Nameplate
+from fleetgrad.estimation.building_model.thermal import (
+    NOMINAL_CARNOT_FRACTION,
+    ThermalModel,
+    create_thermal_model,
+)
 
 Rows = TypeVar("Rows")
 

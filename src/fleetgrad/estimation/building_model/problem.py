@@ -6,9 +6,9 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, Days
-from fleetgrad.envs.buildings.population import BuildingParameters
-from fleetgrad.envs.buildings.thermal import create_thermal_model
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days
+from fleetgrad.estimation.building_model.population import BuildingParameters
+from fleetgrad.estimation.building_model.thermal import create_thermal_model
 
 SETPOINT_RANGE = 5.0
 """In K per unit of action."""

@@ -6,9 +6,9 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
-from fleetgrad.envs.buildings.problem import ControlProblem
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Days
+from fleetgrad.estimation.building_model.problem import ControlProblem
 
 
 class PrecoolingSchedule(NamedTuple):

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.envs.buildings.population import BuildingParameters, Buildings, Nameplate
-from fleetgrad.envs.hashing import Keys, draw_uniform
+from fleetgrad.estimation.building_model.population import BuildingParameters, Buildings, Nameplate
+from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 HOUR_COUNT = 24
 HOURS = np.arange(HOUR_COUNT, dtype=np.float64)[:, None]

@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.days import Days
-from fleetgrad.envs.buildings.population import BuildingParameters, Nameplate
+from fleetgrad.estimation.building_model.days import Days
+from fleetgrad.estimation.building_model.population import BuildingParameters, Nameplate
 
 INTERIOR_SOLAR_SHARE = 0.4
 VACANT_GAIN_SHARE = 0.3

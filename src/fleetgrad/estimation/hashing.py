@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.task import Population
+from fleetgrad.estimation.episode_source import Population
 
 Keys = NDArray[np.uint64]
 

@@ -3,10 +3,10 @@
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT, HOURS, Days
-from fleetgrad.envs.buildings.population import Nameplate
-from fleetgrad.envs.buildings.thermal import compute_heating_limit
-from fleetgrad.envs.task import ObservationField
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Days
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.thermal import compute_heating_limit
+from fleetgrad.estimation.episode_source import ObservationField
 
 _PRICE = ObservationField("price over the day's mean absolute price", 1.0, 0.7)
 _EVENT = ObservationField("1 if an announced event covers that hour", 0.0, 0.5)

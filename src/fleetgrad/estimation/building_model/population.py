@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.envs.hashing import Keys, draw_uniform
+from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 
 class BuildingType(NamedTuple):

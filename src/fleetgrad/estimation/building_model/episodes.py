@@ -3,9 +3,9 @@
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.buildings.days import HOUR_COUNT
-from fleetgrad.envs.buildings.observations import Observer
-from fleetgrad.envs.buildings.problem import ControlProblem, Transition
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.observations import Observer
+from fleetgrad.estimation.building_model.problem import ControlProblem, Transition
 
 
 class BuildingEpisodes:

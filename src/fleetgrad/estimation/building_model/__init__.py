@@ -1,0 +1,1 @@
+"""The building model that controllers fit and differentiate, and that the simulated fleet runs on."""
