@@ -27,11 +27,14 @@ Three replicas on separate 2-core machines, the real clock, and 3,000 honest age
 |---|---|---|
 | 250 rows, unfiltered, an outage every 156 s | About 26, 20, 14, 8 and 2 s | 26.0, 19.9, 13.9, 9.9, 10.5 |
 | Lag limit 20, unfiltered | 1 s | 31.2 |
+| Lag limit 20, default learner, with the early close | 1 s; 5 s | 56.0; 30.0 |
 
 The last two figures of the first row are flattered: outages in the cluster's first ten minutes had lowered its population to about 2,000.
 In the second row the waiting round got 103 of 133 rows. Agents with delays over 20 s had fetched before the outage, and so did not repeat.
+So a restart just before a round is due can still miss 30 s. The 56.0 s came four minutes after a cold start, when only 65% of the fleet had
+arrived, and its second round was one row short.
 
 Under a flood of 4,000 hostile requests a second, one replica was killed or frozen for 60 s every 127 s. With 125 rows and a lag limit of 20,
-47 of 48 rounds committed.
+73 of 74 rounds committed until the fleet's run ended, three minutes after the last failure.
 
 `bench scale` with 24,000 online replaced every agent at six moments of a round, 5 s apart. All 18 rounds of the storms committed.

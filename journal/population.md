@@ -70,3 +70,6 @@ docs/architecture.md were run after the fix that each prompted.
 | `day_all_intermittent` | | 99.90% | | 99.97% | |
 | `day_from_trough`, which loses its first 13 minutes | | | 99.10% | | |
 | `day_adversaries_stay`; versions over the bound | 99.93%; 0.6% | | 100%; 0.6% | | |
+
+After the second fix, on seed 1 with 250 rows and a rotation of 30, all 1,680 rounds of a 14-hour night committed at both lag limits. With
+adversaries that stayed online, 7 exceeded the bound.
