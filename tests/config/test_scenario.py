@@ -1,3 +1,4 @@
+import shutil
 from pathlib import Path
 
 import pytest
@@ -10,7 +11,9 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 
 @pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda path: path.name)
 def test_shipped_scenario_reads_the_same_with_bom_and_crlf(path, tmp_path):
-    windows_path = tmp_path / path.name
+    # Both files are in one directory, because a scenario's paths are relative to it.
+    directory = shutil.copytree(SCENARIO_DIRECTORY, tmp_path / "scenarios")
+    path, windows_path = directory / path.name, directory / "windows.toml"
     windows_path.write_text(path.read_text(), encoding="utf-8-sig", newline="\r\n")
     assert load_scenario(windows_path) == load_scenario(path)
 
