@@ -32,7 +32,7 @@ from fleetgrad.policy.network import select_actions
 from tests.coordinator.job_harness import write_scenario
 from tests.server.harness import run_command
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.slow]
 
 EPISODE_COUNT = 8
 # Each version changes another block, so a few versions need a download of several fetches.

@@ -148,6 +148,7 @@ def test_local_ports_avoid_the_ephemeral_range(tmp_path, monkeypatch):
 
 
 @pytest.mark.cluster
+@pytest.mark.slow
 def test_copy_of_a_running_cluster_neither_starts_nor_reaches_the_original(tmp_path):
     with LocalCluster(tmp_path / "original"):
         copy = shutil.copytree(

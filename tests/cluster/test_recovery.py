@@ -79,6 +79,7 @@ def commit_on_two_disks_and_lose_one(cluster, fault):
     "fault",
     ["old", *(pytest.param(fault, marks=pytest.mark.fault) for fault in ("empty", "block_rollback"))],
 )
+@pytest.mark.slow
 def test_forgetful_replica_cannot_outvote_the_only_holder_of_a_commit(cluster, fault):
     commit_on_two_disks_and_lose_one(cluster, fault)
     cluster.start_replicas(B, C)
@@ -196,6 +197,7 @@ def lose_head_key(cluster, name):
         overwrite_bytes(path, offset, b"/v1/lost")
 
 
+@pytest.mark.slow
 def test_member_with_a_diverged_database_never_answers(cluster):
     cluster.commit_entries(5)
     cluster.assert_recovered()

@@ -15,6 +15,7 @@ from tests.server.harness import JOB, enrol_wire_device, run_command
 
 
 @pytest.mark.cluster
+@pytest.mark.slow
 def test_lost_decision_is_not_answered_as_unknown_and_is_repaired(tmp_path):
     with LocalCluster(tmp_path / "cluster", JOB) as cluster:
         directory, config = cluster.layout.directory, cluster.configs["replica-0"]

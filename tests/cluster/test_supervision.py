@@ -36,6 +36,7 @@ def test_supervisor_rotates_a_full_log(cluster):
 
 
 @pytest.mark.cluster
+@pytest.mark.slow
 def test_cluster_whose_learners_cannot_start_is_not_ready(tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
         "import os\n"

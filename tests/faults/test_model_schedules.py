@@ -13,7 +13,13 @@ def assert_promises_hold(seeds, faulty_round_count, has_icmp_errors=False):
         assert result.unrecovered_agents == [], call
 
 
-@pytest.mark.parametrize("first_seed", range(0, 2000, SEEDS_PER_TEST))
+@pytest.mark.parametrize(
+    "first_seed",
+    [
+        pytest.param(seed, marks=pytest.mark.slow if seed >= 200 else ())
+        for seed in range(0, 2000, SEEDS_PER_TEST)
+    ],
+)
 def test_short_schedules_keep_every_promise_and_recover(first_seed):
     assert_promises_hold(range(first_seed, first_seed + SEEDS_PER_TEST), faulty_round_count=5)
 
@@ -24,6 +30,7 @@ def test_long_schedules_keep_every_promise_and_recover(first_seed):
     assert_promises_hold(range(first_seed, first_seed + SEEDS_PER_TEST), faulty_round_count=30)
 
 
+@pytest.mark.slow
 def test_schedules_with_icmp_errors_keep_every_promise_and_recover():
     assert run_fault_schedule(20_000, 30, has_icmp_errors=True) != run_fault_schedule(20_000, 30)
     assert_promises_hold(range(20_000, 20_000 + SEEDS_PER_TEST), faulty_round_count=30, has_icmp_errors=True)

@@ -77,6 +77,7 @@ def test_lost_majority_is_refused_explicitly_and_service_resumes(cluster, admin)
     )
 
 
+@pytest.mark.slow
 def test_rolling_restart_under_load_loses_nothing(cluster, admin):
     device, first_version = enrol_wire_device(admin, "rolling"), admin.get_status().version
     acknowledged, is_finished = [], Event()

@@ -19,7 +19,7 @@ from fleetgrad.server.admin import api
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB, enrol_wire_device, run_command
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.slow]
 
 
 @pytest.fixture(scope="module")

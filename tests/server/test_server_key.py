@@ -10,7 +10,7 @@ from fleetgrad.protocol.messages import Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB, WireDevice, run_command
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.slow]
 
 
 def test_restore_with_a_new_server_key_keeps_history_and_devices_and_refuses_the_old_key(tmp_path):

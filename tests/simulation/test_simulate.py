@@ -35,6 +35,7 @@ def run_command(*arguments, directory):
     return subprocess.run(command, capture_output=True, text=True, cwd=directory)
 
 
+@pytest.mark.slow
 def test_command_trains_under_attack_within_the_budget_and_saves_its_outputs(tmp_path):
     options = [argument for override in SMALL_NETWORK for argument in ("--set", override)]
     scenario_path = REPOSITORY / "scenarios" / "small.toml"
