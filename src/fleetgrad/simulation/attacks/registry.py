@@ -15,7 +15,7 @@ from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.misdirection import Misdirection
 from fleetgrad.simulation.attacks.observer import Goal
 from fleetgrad.simulation.attacks.steering import Steering
-from fleetgrad.simulation.attacks.subgroup import Subgroup
+from fleetgrad.simulation.attacks.subgroup import GroupReversal, Subgroup
 from fleetgrad.simulation.plugins import create_plugin
 
 _PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_seconds": 300.0}
@@ -90,6 +90,18 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "subgroup_minority": partial(Subgroup, goal="descend_minority"),
     "subgroup_cancelling": partial(
         Subgroup, cancel_weight=1.0, subgroup_magnitude=6.0, declares_oldest_version=True
+    ),
+    "subgroup_small": partial(
+        Subgroup,
+        magnitude=2.0,
+        cancel_weight=1.0,
+        subgroup_fraction=0.065,
+        subgroup_shape="identical",
+        subgroup_magnitude=25.0,
+        declares_oldest_version=True,
+    ),
+    "group_reversal": partial(
+        GroupReversal, goal="descend_minority", subgroup_fraction=0.12, subgroup_magnitude=1.5
     ),
     "misdirection": partial(Misdirection, magnitude=3.0, **_PRECISE_LATE_OPTIONS),
     "misdirection_in_turns": partial(

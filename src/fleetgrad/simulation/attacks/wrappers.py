@@ -61,11 +61,18 @@ def pool_members(task: Task, member_indexes: IntArray | None = None) -> Task:
     return replace_episode_starter(task, start_episodes)
 
 
-def list_group_members(task: Task, group: str) -> IntArray:
-    """Return members of the fleet with the label `group`, or of the "rarest" or "largest" group."""
-    labels = task.get_member_labels("fleet", np.arange(_SAMPLED_MEMBER_COUNT))
-    names = [name for name, _ in Counter(labels).most_common()]
+def _list_sampled_labels(task: Task) -> list[str]:
+    return task.get_member_labels("fleet", np.arange(_SAMPLED_MEMBER_COUNT))
+
+
+def resolve_group_name(task: Task, group: str) -> str:
+    """Return the label that `group` names: itself, or that of the fleet's "rarest" or "largest" group."""
+    names = [name for name, _ in Counter(_list_sampled_labels(task)).most_common()]
     choices = {"rarest": names[-1], "largest": names[0], **{name: name for name in names}}
     if group not in choices:
         raise InputError(f"fleet.attack_options.group={group!r} is not one of: {', '.join(choices)}")
-    return np.flatnonzero(np.array(labels) == choices[group])
+    return choices[group]
+
+
+def list_group_members(task: Task, group: str) -> IntArray:
+    return np.flatnonzero(np.array(_list_sampled_labels(task)) == resolve_group_name(task, group))
