@@ -40,7 +40,7 @@ def test_walkthrough_finds_adversaries_and_measures_the_pilot(tmp_path):
     finally:
         run_command("fleetgrad cluster down", tmp_path)
     suspect_indexes = [int(index) for index in re.findall(r"simulated-(\d+)", outputs["agents suspects"])]
-    assert suspect_indexes[0] < ADVERSARY_COUNT
+    assert max(suspect_indexes[:5]) < ADVERSARY_COUNT
     metrics = re.findall(
         r"^\W*(\w+) .* (?:lower|higher|inconclusive)", outputs["rollout report"], re.MULTILINE
     )
