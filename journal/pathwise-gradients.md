@@ -47,3 +47,37 @@ gradient. The sequential pass then touches only arrays of a few values per row.
 
 **Wrong guess:** that projecting on a block without a full gradient would save much. It takes the same 96 × 448 × 448
 multiplications. It saves only one pass over 214,000 values, and costs double for two blocks, so it is used for one block only.
+
+## Each option's own gain
+
+`murrow.toml`, honest, seed 71, which nothing was tuned on, with the learner of commit de74607. Each row changes one thing. One run each.
+
+| Variant | Version 0 | 15 minutes | 30 minutes | 1 hour | First at or above -2.744 |
+|---|---|---|---|---|---|
+| Default | -2.982 | -2.728 | -2.700 | -2.682 | 10 minutes |
+| Shared seeds in place of pathwise gradients | -2.982 | -2.824 | -2.790 | -2.760 | Not in 1 hour |
+| No imitation | -5.712 | -2.890 | -2.758 | -2.694 | 35 minutes |
+| True models | -2.982 | -2.728 | -2.698 | -2.681 | 10 minutes |
+| Logs of 2 days | -2.982 | -2.731 | -2.706 | -2.683 | 10 minutes |
+| Nameplates only | -2.982 | -2.744 | -2.721 | -2.705 | About 15 minutes |
+| The learner's simulator only | -3.026 | -3.024 | -3.051 | -3.059 | Not in 1 hour |
+| Release 0.4.0 | | | | -2.794 | Not in 1 hour |
+
+## Roofline
+
+A gradient uses each of 214,145 parameters three times in each of 96 hours: 123 MFLOP. `python -m experiments.gradient_cost` ran four times on an
+AMD EPYC virtual machine that other jobs kept busy, so the ranges are wide.
+
+| | ms per gradient |
+|---|---|
+| The multiplications alone, at the 40 to 68 GFLOP/s that a large product reached | 1.8 to 3.1 |
+| 32 members with one version | 2.6 to 3.9 |
+| 32 members with 8 versions | 3.2 to 5.3 |
+| The same with each member's first fit | 4.6 to 6.2 |
+| One member, as on a device | 10 to 12 |
+
+A single member multiplies 4 rows by an 800 KB matrix in each hour, and pays NumPy's call overhead alone. A device does this a few times
+an hour, so I left it.
+
+One fleet hour of `simulate` applies 31,800 gradients, which is 3.9 TFLOP, or 60 to 100 core-seconds at those rates. It took 330 core-seconds on one
+worker, with 105,000 requests, the learner and the evaluations. Release 0.4.0 took 850 on four workers, for half as many gradients.
