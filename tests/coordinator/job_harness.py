@@ -4,11 +4,11 @@ import os
 from datetime import date
 
 import gymnasium
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
+from fleetgrad.bench.testbed.cluster import encode_scenario
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
 from fleetgrad.config.weights_file import convert_to_tensors
 from fleetgrad.envs.factory import create_task
@@ -64,8 +64,5 @@ def create_file_job(directory, last_day=date(2026, 7, 11), policy=JOB.policy):
 
 
 def write_scenario(path, job):
-    def remove_nulls(table):
-        return {k: remove_nulls(v) if isinstance(v, dict) else v for k, v in table.items() if v is not None}
-
-    path.write_bytes(msgspec.toml.encode(remove_nulls(msgspec.to_builtins(job))))
+    path.write_bytes(encode_scenario(job))
     return path

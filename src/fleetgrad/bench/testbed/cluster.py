@@ -17,7 +17,7 @@ import psutil
 from fleetgrad.bench.testbed.clients import ClientGroup, enrol_identities
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
-from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, Scenario
+from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, JobConfig, Scenario
 from fleetgrad.coordinator.state import State
 from fleetgrad.deployment.launcher import wait_for_exit
 from fleetgrad.deployment.local import LocalCluster
@@ -75,11 +75,13 @@ def create_load_scenario(agent_count: int, seed: int) -> Scenario:
     )
 
 
-def _encode_scenario(scenario: Scenario) -> bytes:
+def encode_scenario(scenario: JobConfig) -> bytes:
     """TOML has no null, so unset fields are left out."""
     table = json.loads(
         msgspec.json.encode(scenario), object_hook=lambda t: {k: v for k, v in t.items() if v is not None}
     )
+    if not scenario.learning.episodes_per_gradient:
+        del table["learning"]["episodes_per_gradient"]
     return msgspec.toml.encode(table)
 
 
@@ -125,7 +127,7 @@ class Testbed:
     def run_fleet(self, scenario: Scenario, worker_count: int) -> Iterator[None]:
         """Run `fleetgrad fleet`. Enter once it has produced a version."""
         scenario_path, log_path = self.directory / "scenario.toml", self.directory / "fleet.log"
-        scenario_path.write_bytes(_encode_scenario(scenario))
+        scenario_path.write_bytes(encode_scenario(scenario))
         command = [sys.executable, "-m", "fleetgrad", "fleet", str(scenario_path), "--json"]
         command += ["--directory", str(self.cluster.layout.directory), "--workers", str(worker_count)]
         command += ["--history", str(self.history_directory), "--allow-real-devices"]
