@@ -128,6 +128,7 @@ def measure_share_after_outage(delay_seconds, unreachable_index):
 
 
 @pytest.mark.parametrize("delay_seconds", [0.5, 10, 100, 600])
+@pytest.mark.slow
 def test_unreachable_replica_costs_no_slot(delay_seconds):
     expected_share = measure_share_after_outage(delay_seconds, None)
     assert measure_share_after_outage(delay_seconds, 0) > expected_share - 0.02 > 0.9

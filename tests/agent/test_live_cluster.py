@@ -26,7 +26,7 @@ from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.protocol.messages import RefusalReason
 from tests.cluster import harness as cluster_harness
 
-pytestmark = pytest.mark.cluster
+pytestmark = [pytest.mark.cluster, pytest.mark.slow]
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "controller" / "run_controller.py"
 JOB = JobConfig(

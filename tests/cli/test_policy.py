@@ -51,6 +51,7 @@ def test_version_of_a_weights_file_is_refused(file_options):
 
 
 @pytest.mark.cluster
+@pytest.mark.slow
 def test_export_returns_the_requested_version_of_a_live_cluster(tmp_path):
     with LocalCluster(tmp_path / "cluster", JOB) as cluster:
         device = enrol_wire_device(AdminClient(cluster.layout.directory), "device")

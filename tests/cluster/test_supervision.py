@@ -25,6 +25,7 @@ def test_rotation_keeps_the_newest_logs_and_the_writers_descriptor(tmp_path):
 
 
 @pytest.mark.cluster
+@pytest.mark.slow
 def test_supervisor_rotates_a_full_log(cluster):
     path = get_log_path(cluster.config_paths["replica-0"])
     with path.open("ab") as log_file:

@@ -107,6 +107,7 @@ def test_rolling_restart_under_load_loses_nothing(cluster, admin):
     assert run_command(cluster.layout.directory, "versions", "verify")["is_valid"]
 
 
+@pytest.mark.slow
 def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluster, admin, tmp_path):
     device, revoked = enrol_wire_device(admin, "restored"), enrol_wire_device(admin, "restored-revoked")
     backup_directory, directory = tmp_path / "backup", tmp_path / "restored"

@@ -58,6 +58,7 @@ def test_iteration_without_gradients_is_reported_as_a_pause():
 
 
 @pytest.mark.parametrize("algorithm", ["fedpg-br", "default"])
+@pytest.mark.slow
 def test_cartpole_is_learned_with_three_of_ten_agents_flipping_signs(algorithm):
     settings = [f"learning.algorithm={algorithm}", "fleet.attack=sign_flip", "environment.horizon=100"]
     report = simulate_scenario(load_scenario(CARTPOLE_PATH, [*settings, "hours=0.2"]), 1).report

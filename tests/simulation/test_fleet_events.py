@@ -55,6 +55,7 @@ def test_links_follow_the_building_type():
 
 
 @pytest.mark.parametrize(("replica_indexes", "paused_rounds"), [([1], set()), ([0, 1, 2], {18, 19})])
+@pytest.mark.slow
 def test_only_the_loss_of_a_majority_of_replicas_pauses_rounds(replica_indexes, paused_rounds):
     overrides = [
         "hours=0.25",

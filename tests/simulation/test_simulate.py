@@ -99,6 +99,7 @@ def test_fleet_trains_on_after_an_automatic_rollback_which_the_report_counts(mon
     assert report.curve[-1].version > 6
 
 
+@pytest.mark.slow
 def test_plugins_replace_the_link_and_availability_models(monkeypatch):
     monkeypatch.syspath_prepend(REPOSITORY / "examples")
     report = simulate(
