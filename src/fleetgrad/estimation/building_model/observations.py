@@ -32,7 +32,6 @@ OBSERVATION_SCHEMA = {
     "estimated_heat_loss": ObservationField("ln(W/K/m2)", 0.8, 0.6),
     "estimated_capacitance": ObservationField("ln(Wh/K/m2)", 4.4, 0.4),
 }
-OBSERVATION_NAMES = tuple(OBSERVATION_SCHEMA)
 _MIRRORED_SCALING = {
     "indoor_temperature": (1.0, 1.5),
     "smoothed_indoor_temperature": (1.0, 1.5),

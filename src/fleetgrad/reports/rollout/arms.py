@@ -17,7 +17,7 @@ _ASSIGNED_FRACTION = 0.9
 """A period starts when this share of its devices have their arm, so late enrolments do not shorten it."""
 
 
-class ArmChange(Protocol):
+class ArmAssignment(Protocol):
     """A device's arm from `unix_time` until its next change. Its first change is its enrolment."""
 
     @property
@@ -31,7 +31,7 @@ class ArmChange(Protocol):
         """The probability with which the device was assigned to act."""
 
 
-ArmHistory = Mapping[str, Sequence[ArmChange]]
+ArmHistory = Mapping[str, Sequence[ArmAssignment]]
 """Each device's changes by name, oldest first."""
 
 
@@ -48,7 +48,7 @@ class Experiment:
     fractions: FloatArray
 
 
-def _find_current_arm(changes: Sequence[ArmChange], end: float) -> ArmChange | None:
+def _find_current_arm(changes: Sequence[ArmAssignment], end: float) -> ArmAssignment | None:
     """Return the change that began the arm which the device has just before `end`."""
     current = None
     for change in changes:
