@@ -57,6 +57,8 @@ class Run(NamedTuple):
 
 
 _ALL_ATTACKS = tuple(name for name in ATTACKS if name != HONEST)
+_DEFAULT_ATTACKS = frozenset(_ALL_ATTACKS) - {"compensation", "misdirection_in_turns"}
+"""Those two differ from `drift` and `misdirection` only in how they cancel a per-agent history."""
 _GENERIC_ATTACKS = tuple(name for name in _ALL_ATTACKS if name not in BUILDING_ATTACKS)
 
 _UNFILTERED = "learning.algorithm=unfiltered"
@@ -65,7 +67,15 @@ _NARROW_SIMULATOR = "environment.simulator.diversity=0"
 _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
 _FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
 _FAILOVER_ATTACKS = ("adaptive", "adaptive_small", "decoys", "ipm_noisy", WORST_ATTACK)
-_MAJORITY_ATTACKS = ("adaptive_decoys", "drift", "drift_hidden", "huge_noise", "sign_flip", WORST_ATTACK)
+_MAJORITY_ATTACKS = (
+    "adaptive_decoys",
+    "drift",
+    "drift_hidden",
+    "event_load",
+    "huge_noise",
+    "sign_flip",
+    WORST_ATTACK,
+)
 _OTHER_TASKS = ("inventory", "valve", "battery")
 _HONEST_ABLATIONS = {
     "slow_links_uncorrected": (_SLOW_LINKS, "learning.corrective_steps=0"),
@@ -81,7 +91,7 @@ _SPARE_IDENTITIES = (
 
 # The longest runs come first, so that they start first.
 VARIANTS = {
-    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "drift_cancelling", "decoys"), 1, 1),
+    "24_hours": Variant(("hours=24",), (WORST_ATTACK, "drift_cancelling", "decoys", "subgroup_small"), 1, 1),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
     DEFAULT_VARIANT: Variant((), _ALL_ATTACKS, unfiltered_variant="unfiltered"),
     "failovers": Variant(("failover_interval_minutes=30",), (HONEST, *_FAILOVER_ATTACKS), None, 0),
@@ -130,7 +140,7 @@ def list_runs(variants: Sequence[str], attacks: Sequence[str], seeds: Sequence[i
             runs += [
                 Run(name, attack, seed)
                 for attack in variant.attacks
-                if not attacks or attack in (HONEST, *attacks)
+                if attack in (HONEST, *(attacks or _DEFAULT_ATTACKS))
                 for seed in seeds[: variant.attacked_seed_count]
             ]
     return list(dict.fromkeys([*runs, *(run.honest_pair for run in runs)]))

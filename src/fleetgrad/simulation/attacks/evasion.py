@@ -8,8 +8,6 @@ from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.simulation.attacks.interface import AttackContext
 
-_LIMIT_FRACTION = 0.97
-"""Leaves room for the encoding's noise."""
 _ITERATIONS = 12
 
 
@@ -27,8 +25,10 @@ class PushEvasion:
             self._reference = Reference(config, self._simulator, context.step, context.scenario.seed)
         return self._reference
 
-    def limit_pushes(self, context: AttackContext, gradients: FloatArray) -> FloatArray:
-        """Clip `gradients`, then project them below the full-weight limit of each displacement in turn."""
+    def limit_pushes(
+        self, context: AttackContext, gradients: FloatArray, limit_fraction: float
+    ) -> FloatArray:
+        """Clip `gradients`, then project them below `limit_fraction` of each displacement's limit."""
         if context.scenario.learning.algorithm != "default":
             return gradients
         reference = self._get_reference(context)
@@ -41,7 +41,7 @@ class PushEvasion:
         own_rows = rows[: len(gradients)]
         for _ in range(_ITERATIONS):
             medians, margins = compute_push_limits(rows @ probes.T, reference.simulator_rows @ axes.T)
-            limits = medians + _LIMIT_FRACTION * margins
+            limits = medians + limit_fraction * margins
             for probe, direction, limit in zip(probes, directions, limits, strict=True):
                 own_rows -= np.maximum(own_rows @ probe - limit, 0)[:, None] * direction
         return own_rows * metric.expected_norm

@@ -100,6 +100,14 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
         subgroup_magnitude=25.0,
         declares_oldest_version=True,
     ),
+    "feigned_support": partial(
+        Subgroup,
+        cancel_weight=-0.5,
+        subgroup_fraction=1.0,
+        subgroup_shape="identical",
+        subgroup_magnitude=30.0,
+    ),
+    "feigned_harm": partial(Subgroup, cancel_weight=1.0, subgroup_fraction=1.0, push_limit_fraction=-0.1),
     "group_reversal": partial(
         GroupReversal, goal="descend_minority", subgroup_fraction=0.12, subgroup_magnitude=1.5
     ),

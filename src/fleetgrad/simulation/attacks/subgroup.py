@@ -24,6 +24,8 @@ class Subgroup(Steering):
     subgroup_magnitude: float = 8.0
     declares_oldest_version: bool = False
     evades_push_weights: bool = True
+    push_limit_fraction: float = 0.97
+    """Of the largest push with full weight. Below zero, the rows seem to pull back like a harmed group."""
     _evasion: PushEvasion = field(default_factory=PushEvasion, init=False)
 
     def _craft_subgroup_rows(self, view: RoundView) -> FloatArray:
@@ -35,7 +37,7 @@ class Subgroup(Steering):
         subgroup = slice(int(self.subgroup_fraction * (len(rows) + len(context.honest.gradients))))
         rows[subgroup] = self._craft_subgroup_rows(view)[subgroup]
         if self.evades_push_weights:
-            rows = self._evasion.limit_pushes(context, rows)
+            rows = self._evasion.limit_pushes(context, rows, self.push_limit_fraction)
         versions = np.full(len(rows), get_oldest_base_version(context))
         return CraftedRows(rows, versions if self.declares_oldest_version else None)
 
