@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 
-from fleetgrad.bench.load_study.experiment import sum_cpu_seconds
+from fleetgrad.bench.load_study.experiment import require_committed_versions, sum_cpu_seconds
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.bench.load_study.reconnection import read_client_timings
 from fleetgrad.config.scenario import Scenario, create_scenario
@@ -127,6 +127,7 @@ def _summarize_rounds(
         for (previous_time, previous), (unix_time, body) in pairwise(timed_rounds)
         if start_time <= unix_time <= end_time
     ]
+    require_committed_versions([body for _, body in rounds])
     return {
         "round_count": len(rounds),
         "committed_versions": sum(body.step is not None for _, body in rounds),

@@ -75,6 +75,16 @@ def sum_cpu_seconds(cluster: LocalCluster) -> dict[str, float]:
     return totals
 
 
+def require_committed_versions(rounds: Sequence[Round]) -> None:
+    """Raise FleetgradError if `rounds` is empty or has a pause, whose timing omits the learning step."""
+    pause_reasons = [body.pause_reason for body in rounds if body.step is None]
+    if pause_reasons or not rounds:
+        raise FleetgradError(
+            f"committed_versions={len(rounds) - len(pause_reasons)} in round_count={len(rounds)}; "
+            f"the first pause reasons are {pause_reasons[:3]}"
+        )
+
+
 def _get_next_close_time(entry: Entry) -> float:
     assert isinstance(entry.body, Round)
     return entry.unix_time + entry.body.next_close_seconds
@@ -187,8 +197,7 @@ def measure_load(
             }
         rounds = _match_rounds(_read_round_entries(client), acknowledgements)
     rounds = [item for item in rounds if first_time <= item.close_unix_time <= last_time]
-    if len(rounds) < 2 or not any(item.body.step for item in rounds):
-        raise FleetgradError(f"no version was committed: {[item.body.pause_reason for item in rounds][-3:]}")
+    require_committed_versions([item.body for item in rounds[1:]])
     learner_seconds = sum(item.entry_unix_time - item.close_unix_time for item in rounds[:-1])
     rounds, seconds = rounds[1:], rounds[-1].close_unix_time - rounds[0].close_unix_time
     utilization = Utilization(

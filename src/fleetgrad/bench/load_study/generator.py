@@ -47,23 +47,29 @@ class _Client:
     name: str
     agent_id: int
     keys: SessionKeys
-    payloads: list[bytes]
+    payloads_by_version_parity: list[list[bytes]]
     counter: int = 0
     sequence: int = 0
     submission: Submission | None = None
 
 
 class LoadGenerator:
-    """Each agent has one submission in flight. Adversaries send the mean shifted by 1.5 deviations."""
+    """Each agent has one submission in flight.
+
+    Honest payloads come in opposite pairs. Colluders send a shift of 1.5 deviations whose sign alternates
+    with the version. Neither accumulates into a drift that would trigger the automatic rollback.
+    """
 
     def __init__(self, scenario: Scenario, provisioning: Provisioning, member_indexes: range) -> None:
         self._config, self._replicas = scenario.coordinator, provisioning.replicas
         trainer = PrecomputedTrainer(scenario)
         self._spec, rng = trainer.basis.spec, np.random.default_rng(member_indexes.start)
-        gradients = trainer.draw_gradients(_PAYLOAD_COUNT, rng)
-        shifted_mean = gradients.mean(axis=0) - _COLLUSION_SHIFT * gradients.std(axis=0)
-        honest_payloads = [encode_gradient(self._spec, gradient, rng) for gradient in gradients]
-        colluding_payloads = [encode_gradient(self._spec, shifted_mean, rng) for _ in range(64)]
+        gradients = trainer.draw_gradients(_PAYLOAD_COUNT // 2, rng)
+        shift = _COLLUSION_SHIFT * gradients.std(axis=0)
+        honest_payloads = [encode_gradient(self._spec, row, rng) for row in [*gradients, *-gradients]]
+        colluding_payloads = [
+            [encode_gradient(self._spec, row, rng) for _ in range(64)] for row in (-shift, shift)
+        ]
         clients = [
             _Client(
                 index,
@@ -72,7 +78,7 @@ class LoadGenerator:
                 SessionKeys.derive_for_agent(
                     provisioning.derive_private_key(index), provisioning.server_public_key
                 ),
-                colluding_payloads if index < scenario.fleet.adversary_count else honest_payloads,
+                colluding_payloads if index < scenario.fleet.adversary_count else [honest_payloads] * 2,
             )
             for index in member_indexes
         ]
@@ -110,7 +116,8 @@ class LoadGenerator:
             block_index = get_active_block(
                 self._version, self._config.rotation_versions, self._spec.block_count
             )
-            gradients = {block_index: self._random.choice(client.payloads)}
+            payloads = client.payloads_by_version_parity[self._version % 2]
+            gradients = {block_index: self._random.choice(payloads)}
             client.submission = Submission(client.sequence, self._version, gradients)
         replica_index = client.member_index % len(self._replicas)
         for _ in range(1 if client.member_index % _BUSY_AGENT_PERIOD else _BUSY_AGENT_COPY_COUNT):

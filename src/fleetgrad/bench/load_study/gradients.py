@@ -14,7 +14,11 @@ _MIXED_GRADIENT_COUNT = 8
 
 
 class PrecomputedTrainer(Trainer):
-    """Answers with mixtures of real gradients of version 0, which keep their mean and covariance."""
+    """Answers with mixtures of real gradients of version 0, with their covariance and a mean of zero.
+
+    That is what a converged fleet sends. A constant nonzero mean would move the policy in one direction
+    until the learner rolls it back.
+    """
 
     @cached_property
     def real_gradients(self) -> FloatArray:
@@ -28,7 +32,7 @@ class PrecomputedTrainer(Trainer):
         mean = self.real_gradients.mean(axis=0)
         indexes = rng.integers(_REAL_GRADIENT_COUNT, size=(count, _MIXED_GRADIENT_COUNT))
         weights = rng.choice([-1, 1], indexes.shape).astype(np.float32) / _MIXED_GRADIENT_COUNT**0.5
-        mixtures: FloatArray = mean + np.einsum("rm,rmk->rk", weights, self.real_gradients[indexes] - mean)
+        mixtures: FloatArray = np.einsum("rm,rmk->rk", weights, self.real_gradients[indexes] - mean)
         return mixtures
 
     def compute_gradients(
