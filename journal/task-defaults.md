@@ -102,3 +102,45 @@ agents and seed 7101:
 | Pendulum | 60 | -142 | -194 |
 
 These runs refuse 1% to 6% of honest submissions with no attack.
+
+## Release 0.5.0: LunarLander and the defaults that follow the task
+
+Ten agents got -11 on LunarLander-v3, where the FedPG-BR paper has about 200. These are single runs with 16 episodes per gradient, on
+seed 1, with the rollback disabled. The return is the greedy policy's over 20 episodes, and swings by 100 between versions.
+
+| Observation scale | Other change | Return (round) |
+|---|---|---|
+| The bounds | | -295 (48) |
+| The bounds | An eighth of the minimum ridge; a fortieth, with a tenth of the damping | -149, -198 (48) |
+| 1 | | 105 (30) |
+| 1 | No filter; no covariance shrinkage; no corrective shortening | 222 (27), -92 (30), -44 (36) |
+| Narrowed | | 62 (21), 271 (60) |
+| Narrowed | A third of the step size | -47 (21), 272 (60) |
+| Narrowed | Discount 0.99 instead of up to 0.996 (chosen) | 224 (21), 271 (60) |
+
+**The cause was the adapter, not the step**, which I had suspected first. The environment declares velocities within ±10, and their spread is 0.6, so
+the policy saw inputs of 0.06. A block has one coefficient per neuron, and so cannot raise the weight of one input alone. A scale is now narrowed when
+sample episodes use under a quarter of it. The first rule divided MountainCar's velocity bound by 16, although a good policy reaches that bound; hence
+the floor of 0.5. The rule still depends on the units, and on random actions visiting typical states.
+
+**The rollback first judged the greedy policy.** That of a nearly uniform softmax fell from -164 to -362 in one honest step, and training paused for 20 rounds.
+HalfCheetah's greedy return starts at 0, so its tolerance was near 0 and was exceeded twelvefold. The check now uses the exploring policy.
+
+**Episodes per gradient.** A limit of 16,000 steps gave Acrobot 32 episodes. Few agents then see a reward, and two sign-flipping agents held one seed of
+five at -500 for 30 rounds. With 64, all of four seeds, that one included, passed -100 within three rounds. The limit is 32,000. The weakness remains for
+sparser rewards: zero rows do not outvote anyone.
+
+### Lower exploration noise was not kept
+
+The noise was a function of the version, and rows were rescaled to keep their covariance. Mean returns of 100 agents after 120 rounds:
+
+| Task | Seeds 1 to 5: constant | Divided by √(1 + version / 20) | Seeds 9001 to 9003: constant | Variance halved at versions 15 and 45 |
+|---|---|---|---|---|
+| Battery | -5.16 | -5.05 | -5.16 | -5.04 |
+| Water heater | -1.32 | -1.33 | -1.28 | -1.34 |
+| Valve | -4.42 | -4.32 | -4.36 | -4.31 |
+| Battery under `ipm` | | | -5.18 | -5.06 |
+| Valve under `ipm` | | | -4.42 | -4.98 |
+
+The tuning seeds suggested a free gain. On the others, the heater and the attacked valve lost on every seed, so the schedule was removed. The commit "Halve
+the exploration variance at versions 15 and 45" has it. Where a task gains, `training update` can lower `policy.action_std`.
