@@ -25,7 +25,7 @@ class FedPgBrConfig(Section, frozen=True):
     round trips fit an iteration (journal/fedpg-br-baseline.md).
     """
 
-    sigma: Annotated[float, Meta(gt=0)] = 250.0
+    sigma: Annotated[float, Meta(gt=0)] = 350.0
     """The assumed bound on the distance of a gradient estimate from the true gradient."""
     failure_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.6
     """The paper's delta."""
