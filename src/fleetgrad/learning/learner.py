@@ -64,7 +64,9 @@ class NaturalGradientLearner:
             batch.gradients, reference.second_moment, config.false_rejection_probability
         )
         if self._is_defended:
-            result = replace(result, accepted=scores <= 1, rule=RULE_NAME, scores=scores, rows=rows)
+            # `second_moment` is that of a simulator member, and an agent with more episodes has longer rows.
+            ratios = scores / max(self._simulator.signal_ratio, 1)
+            result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios, rows=rows)
             scales = metric.compute_clipping_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
             if context.round_index < state.resume_round:
                 reason = f"simulator_fall: after the automatic rollback, round {state.resume_round} resumes"
