@@ -81,3 +81,20 @@ A profile of one gradient with AVX2 kernels left little to gain: its matrix prod
 tanh, the bias and the copies 0.5 each. A fused native kernel could save a tenth at most. Submitting the honest gradients while the
 adversaries' are computed would save about 0.006 s a round, by the phases of a trace. Neither was built. With AVX-512 the three large
 products take 4.6 ms each instead of 8.1.
+
+## Release 0.5.0: 45% of the core-hours, not a quarter
+
+Both releases ran `simulate scenarios/murrow.toml --attack none --workers 8` at the same time, on each of two 8-core AMD EPYC machines with AVX-512.
+0.4.0 took 0.86 and 1.08 core-hours, and 0.5.0 took 0.39 and 0.49. A gradient has a sixteenth of the episodes, but a round has twice the rows.
+
+| Share of the CPU time | 1 worker | 8 workers |
+|---|---|---|
+| The agents' gradients | 44% | 47% |
+| Of all time, fitting their models, once in each worker | 6% | 6% |
+| The learner | 18% | 20% |
+| Agents and gateways | 15% | 14% |
+| The network's three matrix products, wherever they are called | 43% | 44% |
+
+No other line has more than 2%. A product with 96 rows costs as much per row as one with 1,536, so the backward pass and the projection are at the roofline. The forward
+pass has 4 to 64 rows per version, and with 4 it costs 2.4 times as much per row. Larger batches could save about 7% there, but change every seeded result. Sharing the
+fitted models between workers could save at most 6%. Neither was built, because both together would leave the ratio near 0.4.

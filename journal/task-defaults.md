@@ -144,3 +144,11 @@ The noise was a function of the version, and rows were rescaled to keep their co
 
 The tuning seeds suggested a free gain. On the others, the heater and the attacked valve lost on every seed, so the schedule was removed. The commit "Halve
 the exploration variance at versions 15 and 45" has it. Where a task gains, `training update` can lower `policy.action_std`.
+
+### Held-out runs, and a bound that was too tight
+
+[own-model.md](../docs/own-model.md) has the results. Seeds 9001 to 9003 had 202, 7 and 266 on LunarLander after 60 rounds; the last two were continued to
+120. With 16 episodes instead of 32, all three had 262, 197 and 272 after 120 rounds, and HalfCheetah had 2,355, 2,381 and 3,161 after 60. No run rolled back.
+
+CartPole on seed 9002 refused 16% of the honest rows. Under `sign_flip` it refused 37%, and then paused for the rest of the run at a return of 347. The norm bound
+came from simulator rows of four episodes, and a row's signal grows with the square root of its episodes. The bound now grows by that factor.
