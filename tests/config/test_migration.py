@@ -1,9 +1,12 @@
 from datetime import date
 
+import pytest
+
 from fleetgrad.config import migration
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.config.scenario import JobConfig
+from fleetgrad.config.scenario import JobConfig, load_scenario
+from fleetgrad.errors import InputError
 
 
 def test_removed_settings_are_dropped_and_the_others_keep_their_value():
@@ -20,8 +23,7 @@ def test_options_of_an_environment_are_kept():
     assert job.environment.options == {"g": 9.0}
 
 
-def test_discount_of_zero_is_automatic_only_in_a_job_of_an_earlier_release():
-    table = {"policy": {"block_count": 512}, "learning": {"discount": 0.0}}
-    assert migration.migrate_job(table).learning.discount is None
-    table["policy"]["initial_schedule"] = ""
-    assert migration.migrate_job(table).learning.discount == 0
+def test_discount_of_zero_is_automatic_in_a_stored_job_and_refused_in_a_scenario():
+    assert migration.migrate_job({"learning": {"discount": 0.0}}).learning.discount is None
+    with pytest.raises(InputError, match="omit the key"):
+        load_scenario(None, ["learning.discount=0"])

@@ -71,3 +71,7 @@ class LearningConfig(Section, frozen=True):
     """Bounds the chance that the concentration filter refuses an honest gradient."""
     corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
     """With 0, the step is not corrected on the simulator. journal/corrective-steps.md gives the gain."""
+
+    def __post_init__(self) -> None:
+        if self.discount == 0:
+            raise ValueError("discount=0 ignores all later rewards; omit the key for the automatic discount")

@@ -19,8 +19,7 @@ def _drop_unknown_keys(value: Any, schema: inspect.Type) -> Any:
 def migrate_job(table: dict[str, Any]) -> JobConfig:
     """Convert a stored job. Settings that no longer exist are dropped, and new ones get their defaults."""
     learning = dict(table.get("learning", {}))
-    is_before_release_0_5 = "initial_schedule" not in table.get("policy", {})  # a stored job has every key
-    if is_before_release_0_5 and learning.get("discount") == 0:
-        learning["discount"] = None  # 0 selected the automatic discount
+    if learning.get("discount") == 0:
+        learning["discount"] = None  # before release 0.5.0, 0 selected the automatic discount
     known_table = _drop_unknown_keys(table | {"learning": learning}, inspect.type_info(JobConfig))
     return msgspec.convert(known_table, JobConfig)
