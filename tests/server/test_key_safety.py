@@ -144,6 +144,11 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
         run_command(original, *enrol, tmp_path / "keys")
         enrol_wire_device(admin, "rotated")
         admin.revoke_devices(["revoked"])
+        admin.set_quarantine(["rotated", "late"], is_release=False)
+        admin.set_quarantine(["late"], is_release=True)
+        admin.set_rollout(0, {"type": "hospital"})
+        admin.set_rollout(0.01)
+        expected_rollout = admin.get_rollout()
         expected_devices = list(admin.iterate_devices({}))
         with pytest.raises(InputError, match="replica-0 of the backup's cluster still runs"):
             run_command(tmp_path / "complete", *restore)
@@ -153,6 +158,9 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
     with LocalCluster(tmp_path / "complete"):
         assert run_command(tmp_path / "complete", *enrol, tmp_path / "empty")["provisioned_count"] == 0
         assert list(AdminClient(tmp_path / "complete").iterate_devices({})) == expected_devices
+        assert AdminClient(tmp_path / "complete").get_rollout() == expected_rollout
+        quarantined = str(run_command(tmp_path / "complete", "agents", "list", "--quarantined"))
+        assert ("'rotated'" in quarantined, "'late'" in quarantined) == (True, False)
 
     shutil.move(original / "administrator", tmp_path / "laptop")
     report = run_command(tmp_path / "explicit", *restore, "--receipts", tmp_path / "laptop")
@@ -162,6 +170,7 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
         f"revocations after {report['backup_time']} (no receipts were found) are undone" in report["warning"]
     )
     with LocalCluster(tmp_path / "incomplete"):
+        assert AdminClient(tmp_path / "incomplete").get_rollout().fraction == report["rollout_fraction"] == 0
         with pytest.raises(InputError, match="'late' may have a key that the restore"):
             run_command(tmp_path / "incomplete", *enrol, tmp_path / "empty")
         run_command(tmp_path / "incomplete", *enrol, tmp_path / "keys")

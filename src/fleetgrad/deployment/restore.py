@@ -11,8 +11,9 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
-from fleetgrad.coordinator.entries import Enrolment, EntryBody, Revocation
+from fleetgrad.coordinator.entries import Enrolment, EntryBody, Quarantine, Revocation
 from fleetgrad.coordinator.rollback import create_restore
+from fleetgrad.coordinator.rollout import change_rollout, create_rollout, find_share
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.backup import (
     ARCHIVE_FILE,
@@ -43,6 +44,8 @@ class RestoreReport(msgspec.Struct, frozen=True):
     """The receipts that were found, including those from before `backup_time`."""
     reapplied_enrolment_count: int
     reapplied_revocation_count: int
+    rollout_fraction: float
+    """0 if the backup has a rollout and no receipt was found."""
 
 
 def _copy_archive(backup_directory: Path, path: Path) -> None:
@@ -109,6 +112,28 @@ def _apply_receipts(archive: Archive, receipts: Sequence[Receipt], unix_time: fl
     return len(enrolled_names), revoked_count
 
 
+def _apply_quarantines(archive: Archive, later_receipts: Sequence[Receipt], unix_time: float) -> None:
+    for receipt in later_receipts:
+        records = archive.agents.find_agents(
+            "agent_id", list(map(compute_agent_id, receipt.quarantine_names))
+        )
+        if agent_indexes := sorted(record.agent_index for record in records.values()):
+            body = Quarantine(
+                agent_indexes, receipt.is_release, archive.state.quarantine_index, receipt.reason
+            )
+            _append_body(archive, body, unix_time)
+
+
+def _apply_rollouts(archive: Archive, later_receipts: Sequence[Receipt]) -> None:
+    """Each entry gets its original time, from which `rollout report` takes the start of a stage."""
+    key = (archive.state.rollout or create_rollout(1.0)).key
+    for receipt in later_receipts:
+        if receipt.rollout:
+            _append_body(
+                archive, msgspec.structs.replace(receipt.rollout, key=key), receipt.rollout_unix_time
+            )
+
+
 def _collect_receipts(
     source: BackupSource | None, directories: Sequence[Path], public_key: bytes
 ) -> list[Receipt]:
@@ -145,13 +170,25 @@ def restore_backup(
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)
+                backup_position = (backup_version, archive.head_index)
+                later_receipts = [receipt for receipt in receipts if receipt.position > backup_position]
                 counts = _apply_receipts(archive, receipts, now)
+                _apply_quarantines(archive, later_receipts, now)
+                _apply_rollouts(archive, later_receipts)
+                if archive.state.rollout and not receipts:  # an operator may have lowered the share since
+                    reason = "restore without receipts"
+                    _append_body(archive, change_rollout(archive.state.rollout, 0.0, {}, False, reason), now)
                 body = create_restore(archive, now)
                 if receipts:
                     body = msgspec.structs.replace(body, reason=f"{body.reason} and receipts")
                 _append_body(archive, body, now)
                 report = RestoreReport(
-                    backup_version, archive.state.version, backup_time, len(receipts), *counts
+                    backup_version,
+                    archive.state.version,
+                    backup_time,
+                    len(receipts),
+                    *counts,
+                    find_share(archive.state.rollout, {}).fraction,
                 )
             create_cluster(cluster_directory, path, addresses, None if replaces_server_key else private_key)
     return report

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from itertools import chain
@@ -142,7 +143,12 @@ class AdminClient:
         if not 0 <= fraction <= 1:
             raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
         request = api.SetRollout(self._create_write_id(), fraction, dict(labels), keeps_label_shares, reason)
-        return self.send_request(request, WriteResult)
+        server_public_key = self.get_server_key().public_key
+        result = self.send_request(request, WriteResult)
+        rollout = msgspec.structs.replace(self.get_rollout(), key=b"")
+        receipt = Receipt(result.version, result.head_index, rollout=rollout, rollout_unix_time=time.time())
+        write_receipt(self.receipts_directory, server_public_key, receipt)
+        return result
 
     def read_rollout_entries(self) -> list[Entry]:
         """Return the genesis entry and every enrolment, revocation and rollout, oldest first."""
@@ -278,10 +284,19 @@ class AdminClient:
 
     def set_quarantine(self, names: Iterable[str], is_release: bool, reason: str = "") -> None:
         """Keep the devices' submissions out of every later version, or with `is_release` admit them again."""
+        server_public_key = self.get_server_key().public_key
         for batch in _split_into_requests(names):
-            self.send_request(
+            result = self.send_request(
                 api.SetQuarantine(self._create_write_id(), batch, is_release, reason), WriteResult
             )
+            receipt = Receipt(
+                result.version,
+                result.head_index,
+                reason=reason,
+                quarantine_names=batch,
+                is_release=is_release,
+            )
+            write_receipt(self.receipts_directory, server_public_key, receipt)
 
     def pause_training(self, reason: str) -> WriteResult:
         if not reason.strip():

@@ -1,4 +1,4 @@
-"""The administrator's own copy of each enrolment and revocation, which outlives the cluster.
+"""The administrator's own copy of each change to devices or to the rollout, which outlives the cluster.
 
 A restore applies the receipts that are newer than its backup. They hold no secret.
 """
@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.coordinator.entries import Device
+from fleetgrad.coordinator.entries import Device, Rollout
 from fleetgrad.errors import InputError
 from fleetgrad.server.files import write_file_durably
 
@@ -25,6 +25,12 @@ class Receipt(msgspec.Struct, frozen=True):
     enrolled_devices: list[Device] = []
     revoked_names: list[str] = []
     reason: str = ""
+    quarantine_names: list[str] = []
+    is_release: bool = False
+    """True if `quarantine_names` were released."""
+    rollout: Rollout | None = None
+    """Every share after the change, without the key."""
+    rollout_unix_time: float = 0.0
 
     @property
     def position(self) -> tuple[int, int]:
