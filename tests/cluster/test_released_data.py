@@ -17,7 +17,9 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from typer.testing import CliRunner
 
+from fleetgrad.cli import rollout
 from fleetgrad.coordinator.entries import hash_entry
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.protocol.messages import OutcomeCode
@@ -110,6 +112,10 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         assert (outcome.code, outcome.value) == (OutcomeCode.APPLIED, version + 1)
         assert run_command(directory, "backup", "create", tmp_path / "backup")["version"] == version + 1
         assert run_command(directory, "versions", "verify")["is_valid"]
+        result = CliRunner().invoke(
+            rollout.application, ["report", "meters.csv", "--directory", str(directory)]
+        )
+        assert "firmware acts even in the control group" in result.output
     assert list(directory.glob("*/data/damaged-archive-*")) == []
     assert_archive_is_whole(tmp_path / "backup" / "archive.sqlite", expected, read_only=True)
 

@@ -17,6 +17,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin.rollout import read_device_arms
 from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 application = create_application("Choose which devices act on the policy, and measure the savings.")
 
@@ -88,6 +89,12 @@ def _read_rollout(directory: Path) -> CommittedRollout:
     """Revoked devices are left out, because later stages do not reach them."""
     client = AdminClient(directory)
     job, devices = client.read_job(), read_device_arms(client)
+    if client.read_job(GENESIS_INDEX).inputs is None:
+        typer.echo(
+            "warning: this cluster was created before release 0.5.0. Earlier firmware acts even in the "
+            "control group; remove such devices from the meter file, or the differences are too small",
+            err=True,
+        )
     calendar = job.inputs and job.inputs.calendar
     return CommittedRollout(
         {name: arms.changes for name, arms in devices.items() if arms.revocation_unix_time is None},
