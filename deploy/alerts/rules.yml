@@ -130,11 +130,20 @@ groups:
           summary: The policy has been worse than a fixed thermostat for two hours.
           runbook: docs/runbook.md#fleetgradreturnbelowthermostat
 
+      # A new tariff or reward changes the thermostat's return, so gains are compared only where that is equal.
       - alert: FleetgradReturnDropped
         expr: >-
-          max by (job) (fleetgrad_evaluated_return - fleetgrad_thermostat_return)
-          < 0.8 * (
-            max by (job) (max_over_time((fleetgrad_evaluated_return - fleetgrad_thermostat_return)[24h:5m])) > 0
+          max by (job) (
+            max by (job, thermostat) (
+              (fleetgrad_evaluated_return - fleetgrad_thermostat_return) * ignoring (thermostat) group_right
+              count_values without () ("thermostat", fleetgrad_thermostat_return)
+            )
+            < 0.8 * (
+              max by (job, thermostat) (max_over_time((
+                (fleetgrad_evaluated_return - fleetgrad_thermostat_return) * ignoring (thermostat) group_right
+                count_values without () ("thermostat", fleetgrad_thermostat_return)
+              )[24h:5m])) > 0
+            )
           )
         for: 15m
         labels: {severity: critical}

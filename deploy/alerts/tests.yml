@@ -91,3 +91,16 @@ tests:
           - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}
           - {labels: '{alertname="FleetgradCoalition", job="fleetgrad-p"}', value: 1}
+
+  - name: a job update is no drop of the return, but a later drop is
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_thermostat_return{job="fleetgrad", instance="a"}', values: -4x59 -2x120}
+      - {series: 'fleetgrad_evaluated_return{job="fleetgrad", instance="a"}', values: -2x59 -1x59 -1.5x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FleetgradReturnDropped"})
+        eval_time: 100m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="FleetgradReturnDropped", alertstate="firing"})
+        eval_time: 150m
+        exp_samples: [{labels: '{}', value: 1}]
