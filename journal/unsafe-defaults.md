@@ -13,3 +13,14 @@ default settings.
 
 `datetime.fromisoformat` read `2026-07-14 16.30` as 16:00:00.3, and `2026-07-14 16:00-19:00` as a UTC offset. Both are refused now. A
 range that ends by 12:00 is still a valid offset, and is read as one unless another row of its column is refused.
+
+## The reread of the caveats for 0.5.0
+
+| Caveat | Fix | Rejected |
+|---|---|---|
+| A wider `rollout set` ended a label's exclusion | A share of 0 stays until a command names its labels | Keeping every label's share, because `rollout set 0` must stop all devices |
+| A revoked device kept acting, and `rollout set 0` could not reach it | The agent treats `REVOKED` as the control group | |
+| `discount = 0` had changed from automatic to literal | It is refused | Keeping it as automatic, which hides a special value |
+| A restore undid later quarantines and rollout changes | Receipts cover them. With no receipt, the rollout restarts at 0 | Always restarting at 0, which ends a running trial for no reason |
+| Old firmware acts in the control group | `rollout report` warns if the cluster predates 0.5.0 | Leaving those devices out: the log does not record firmware |
+| `FleetgradReturnDropped` compared gains across a job update | It compares only where the thermostat's return is equal | Silencing it for a day, just when a drop is most likely |
