@@ -133,3 +133,28 @@ With the ten agents of `scenarios/cartpole.toml`, one seed each. [docs/baseline.
   exploration noise of 0.15, not 0.3, an earlier version reached only -700.
 - Acrobot-v1: an earlier version of the default stayed at -500 for 36 rounds. Its gradients were almost all zero, because
   random episodes do not reach the goal. No setting was tuned for it.
+
+## Release 0.5.0: retuned for the safe start and the pathwise estimator
+
+About 55 runs on seeds 0 to 2, with an exploration noise of 0.07. They are not in the trial file. Figures are rounds to -2.80.
+
+| Choice | Compared | Rounds |
+|---|---|---|
+| Fan-in exponent, best rate of each, seed 0 | 0, 1, 1.5, 2, 3 | 40, 22, 16, 14, 14 |
+| Rate, seeds 1 and 2 | 1.8, 3, 4.5 | 12 and 13, 11 and 11, 12 and 13 |
+| β₁ | 0.55, 0.65 | 12 and 12, 11 and 11 |
+| β₂ | 0.9, 0.5 | 12 and 11, 11 and 11 |
+| Mean inner steps, best rate of each | 1, 2.5, 4, 12 | 11 and 11, over 18 and 13, 12 and 18, 17 and 18 |
+| Twice the gradients, seed 1 | | 11 |
+| σ | 250, 400, 700 | 12 and 13, 13 and 11, 11 and 11 |
+
+I again expected the inner loop to win, since pathwise corrections have little noise. One run on seed 0 did, in 12 rounds, but a long draw of the step count
+undoes the progress. At σ = 700 the filter refuses nothing. Its advantage did not hold on the held-out seeds (14, 13, 13 against 13, 12, 15), and 250 was the better of 250 and 400
+under both attacks.
+
+**σ follows the exploration noise.** The task's noise then fell to 0.05, which lengthened gradients by 1.4. The unchanged σ refused 40% of them, and the baseline took
+22 to 28 rounds, which would have met the goal falsely. σ is now 350; the other settings were not tuned again.
+
+[docs/baseline.md](../docs/baseline.md) has the result: 7.0 rounds against 13.7, a ratio of 0.51 where the goal was at most 0.5. One of the default's rounds is spent waiting
+for the first gradients. On seed 1 the default took 9 rounds, and 8 at best with a step size of 16 or 40, more corrective steps, less damping or no filter.
+FedPG-BR's first Adam step costs it the safe start: version 1 has -3.26 to -3.38.
