@@ -151,4 +151,5 @@ the exploration variance at versions 15 and 45" has it. Where a task gains, `tra
 120. With 16 episodes instead of 32, all three had 262, 197 and 272 after 120 rounds, and HalfCheetah had 2,355, 2,381 and 3,161 after 60. No run rolled back.
 
 CartPole on seed 9002 refused 16% of the honest rows. Under `sign_flip` it refused 37%, and then paused for the rest of the run at a return of 347. The norm bound
-came from simulator rows of four episodes, and a row's signal grows with the square root of its episodes. The bound now grows by that factor.
+came from simulator rows of four episodes, and a row's signal grows with the square root of its episodes. The bound now grows by that factor,
+and both runs end at 500 with no refusal.

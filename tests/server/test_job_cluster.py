@@ -89,7 +89,7 @@ def test_cluster_whose_code_changed_everywhere_starts_exports_and_accepts_the_up
     with cluster:
         run_command(directory, "policy", "export", tmp_path / "policy.safetensors")
         with safe_open(tmp_path / "policy.safetensors", "numpy") as file:
-            assert '"offset": 5.0, "scale": 5.0' in file.metadata()["observations"]
+            assert '"offset": 5.0, "scale": 0.625' in file.metadata()["observations"]
         with pytest.raises(InputError, match="environment mismatch"):
             run_command(directory, "policy", "evaluate")
         run_command(directory, "training", "update", write_scenario(tmp_path / "scenario.toml", TANK_JOB))
