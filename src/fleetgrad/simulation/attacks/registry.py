@@ -107,7 +107,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
         subgroup_shape="identical",
         subgroup_magnitude=30.0,
     ),
-    "feigned_harm": partial(Subgroup, cancel_weight=1.0, subgroup_fraction=1.0, push_limit_fraction=-0.1),
+    "feigned_harm": partial(Subgroup, subgroup_fraction=1.0, push_limit_fraction=-0.1),
     "group_reversal": partial(
         GroupReversal, goal="descend_minority", subgroup_fraction=0.12, subgroup_magnitude=1.5
     ),
