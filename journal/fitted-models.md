@@ -60,3 +60,45 @@ Now each day is judged once, the verdict is saved, and a faulty day never enters
 
 In OCHRE, two houses had no flagged day in 76. The third, which almost never needs cooling, had 5 false alarms; the model's temperature
 error there is 1.1 K.
+
+## Against model predictive control
+
+`experiments/predictive_control.py` replans every hour from the forecast and the announced events. On the evaluation's episodes it has -2.630
+from nameplates, -2.563 from fitted models and -2.549 from true ones; perfect foresight has -2.50. The shared policy had -2.682 after an hour. So a
+controller that can run an optimizer does better alone, at least where the model has the plant's structure. The policy sees only rough
+nameplate values, and two to four hours of prices. Giving it the fitted parameters as observations is untried.
+
+## Calendar days
+
+`python -m experiments.calendar_days 3`: 250 shipped controllers with common weather, 60 versions a day, no adversaries and no network. I expected a week.
+Nameplate models on the first day's forecast already suffice.
+
+| Day | Held-out return (pre-cooling -2.913) | Realized that day, over twins on the schedule |
+|---|---|---|
+| 1 | -2.766 | +0.09 ± 0.01 |
+| 2 | -2.741 | +0.16 ± 0.01 |
+| 3 | -2.703 | +0.28 ± 0.03 |
+| 4 | -2.690 | +0.65 ± 0.05 |
+| 5 | -2.687 | +0.51 ± 0.04 |
+| 6 | -2.683 | +0.12 ± 0.01 |
+| 7 | -2.682 | +0.14 ± 0.01 |
+
+## OCHRE
+
+`examples/ochre/train_houses.py`: 3 houses under 12 device names each, 300 versions over 14 June days, tested on July and August. The controllers measure
+power with 5% noise and temperature with 0.1 K, and never the delivered cooling. Daily return over the best thermostat (discomfort in K·h):
+
+| | `up00` | `up11` | `BEopt_example` |
+|---|---|---|---|
+| Thermostat | (0.92) | (0.76) | (2.99) |
+| 0.4.0's policy | +0.02 (3.9) | +0.14 (2.6) | -0.17 (3.2) |
+| Pre-cooling | +0.32 (1.79) | +0.25 (1.29) | -0.18 (3.13) |
+| Pre-cooling tuned on the house's model of August | +0.43 (1.20) | +0.31 (1.02) | -0.03 (2.93) |
+| The study: offline, with the true delivered cooling | +0.51 (1.0) | +0.39 (0.9) | -0.02 (3.1) |
+| Live, with the version check | +0.52 (0.85) | +0.41 (0.90) | -0.13 (3.26) |
+| A second run | +0.54 (1.09) | +0.41 (0.93) | -0.12 (2.97) |
+
+The third house needs almost no cooling. Its false alarms, which covered the last three training days, put it on the pre-cooling
+schedule, and that loses there. A model with heat loss to the ground might remove them.
+
+In the first live run no version ever acted, and I suspected the check. A new cluster's rollout is 0.
