@@ -17,15 +17,11 @@ for action in "$@"; do
         save_disk) rm -rf saved && { cp -a data saved || true; } && sync -f . ;; # files may vanish during the copy
         empty_disk) rm -rf data ;;
         copied_disk) rm -rf data && cp -a saved data && sync -f . ;;
-        reverted_disk)
-            # Overwrites only the changed files, in place, so that the directory does not look like a copy.
-            find data -type f -printf '%P\n' | while read -r path; do
-                [ -e "saved/$path" ] || rm "data/$path"
-            done
-            find saved -type f -printf '%P\n' | while read -r path; do
-                mkdir -p "$(dirname "data/$path")"
-                cmp -s "saved/$path" "data/$path" || cat "saved/$path" >"data/$path"
-            done
+        hide_copy)
+            # A block-level snapshot keeps the sentinel's ctime, so only the peers' records can expose it.
+            sentinel_name=$(grep -oP '"sentinel_name":"\K[^"]+' data/marker.json)
+            ctime_ns=$(stat -c %.9Z "data/etcd/$sentinel_name" | tr -d .)
+            sed -i -E "s/(\"sentinel_ctime_ns\":)[0-9]+/\1$ctime_ns/" data/marker.json
             sync -f .
             ;;
         *) echo "unknown action: $action" >&2 && exit 2 ;;

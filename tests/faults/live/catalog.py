@@ -24,6 +24,9 @@ _FLOOD_ROUND_COUNT = 8
 _BUSY_PROCESS_COUNT = 2
 _AMBIGUOUS_SECONDS = 3.0
 """Longer than the learner's timeout for an append."""
+_LONG_PARTITION_SECONDS = 58.0
+"""Linux retransmits after about 53 s, and next after about 106 s."""
+_RECONNECTION_SECONDS = 25.0
 _CORRUPTIBLE_FILES = {
     "etcd_log": "etcd/member/wal/*.wal",
     "etcd_database": "etcd/member/snap/db",
@@ -90,6 +93,16 @@ def partition_minority(injector: Injector) -> None:
     with injector.isolate_replicas(names):
         injector.expect_refusals(names)
         injector.expect_progress_without(names)
+
+
+def move_partition(injector: Injector) -> None:
+    """A minority is needed for the quorum as soon as its own partition ends, before TCP retransmits."""
+    first_names = injector.choose_replicas(injector.minority_count)
+    second_names = injector.list_others(first_names)[: injector.minority_count]
+    with injector.isolate_replicas(first_names):
+        time.sleep(_LONG_PARTITION_SECONDS)
+    with injector.isolate_replicas(second_names):
+        injector.testbed.wait_for_new_version(injector.list_others(second_names), _RECONNECTION_SECONDS)
 
 
 def partition_one_way(is_outbound: bool, by_connection: bool, injector: Injector) -> None:
@@ -301,6 +314,7 @@ FAULTS: dict[str, Callable[[Injector], None]] = {
     },
     **{f"stage/pause_replica/{name}": partial(pause_at_stage, name, None) for name in STAGES},
     "network/partition_minority": partition_minority,
+    "network/move_partition": move_partition,
     "network/drop_outbound_packets": partial(partition_one_way, True, False),
     "network/drop_inbound_packets": partial(partition_one_way, False, False),
     "network/drop_outbound_connections": partial(partition_one_way, True, True),

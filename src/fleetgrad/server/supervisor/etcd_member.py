@@ -42,7 +42,7 @@ from fleetgrad.server.supervisor.reports import (
     fetch_replica_reports,
 )
 from fleetgrad.server.supervisor.verification import DatabaseVerifier
-from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, Watchdog
+from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
 from fleetgrad.storage.etcd_wal import WalReader
@@ -51,6 +51,7 @@ _STEADY_POLL_SECONDS = 0.5
 _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 2.0
+_ELECTION_TIMEOUTS_BEFORE_RECONNECTION = 6
 _REQUEST_FAILURE_DETAIL = "etcd has not accepted a request yet; the replica's log has the cause"
 
 logger = logging.getLogger(__name__)
@@ -80,6 +81,9 @@ class EtcdMember:
         self._verifier = DatabaseVerifier(config, session, self._etcd)
         self._watchdog = Watchdog()
         self._archive_watchdog = ArchiveWatchdog()
+        self._connection_watchdog = ConnectionWatchdog(
+            config.majority_count, _ELECTION_TIMEOUTS_BEFORE_RECONNECTION * config.election_timeout_ms / 1000
+        )
         self._external_fault = ""
         self._probe_time = -float("inf")
         self._catch_up_index = 0
@@ -131,6 +135,11 @@ class EtcdMember:
         was_running = self._process.is_running
         await self._update_marker(peers)
         await self._stop_if_stalled(peers)
+        is_leaderless = status is not None and not status.leader
+        if self._process.is_running and self._connection_watchdog.detect_stall(is_leaderless, peers):
+            logger.warning("stopping etcd: its connections have not recovered from a partition")
+            await self._process.stop(timeout_seconds=0)  # A graceful exit waits for requests that cannot end.
+            self._mark_stopped()
         if not self._process.is_running:
             # A decision needs a position that was read after the exit.
             return ReplicaState.WAITING, "etcd was stopped" if was_running else await self._start_if_safe(
@@ -157,6 +166,7 @@ class EtcdMember:
         return self._archive_watchdog.find_delay(self.report.archive, await CommitLog(self._etcd).read_head())
 
     def _mark_stopped(self) -> None:
+        self._connection_watchdog.reset_connections()
         self._wal = WalReader(self._config.etcd_path)
         self._is_identity_adopted = False
         self.report = replace(

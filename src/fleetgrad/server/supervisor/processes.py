@@ -84,11 +84,11 @@ class ChildProcess:
         self._process = None
         return exit_code
 
-    async def stop(self) -> None:
+    async def stop(self, timeout_seconds: float = _STOP_TIMEOUT_SECONDS) -> None:
         if self._process is None:
             return
         self._process.terminate()
-        kill_time = time.monotonic() + _STOP_TIMEOUT_SECONDS
+        kill_time = time.monotonic() + timeout_seconds
         while self._process.poll() is None:
             if time.monotonic() >= kill_time:
                 self._process.kill()

@@ -1,6 +1,7 @@
 """Noticing that an etcd member crashes repeatedly or makes no progress, or that the archive makes none."""
 
 import time
+from collections.abc import Sequence
 
 from fleetgrad.server.archiver.client import ArchiveStatus
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
@@ -9,6 +10,9 @@ _FAILURE_WINDOW_SECONDS = 300.0
 _MAX_FAILURE_COUNT = 2
 _STALL_TIMEOUT_SECONDS = 15.0
 _MAX_ARCHIVE_DELAY_SECONDS = 3.0
+_MIN_PARTITION_SECONDS = 5.0
+_MAX_RETRANSMISSION_SECONDS = 120.0
+"""Linux's limit on the retransmission timeout of TCP."""
 
 
 def _get_commit_index(report: ReplicaReport) -> int:
@@ -27,6 +31,38 @@ class ArchiveWatchdog:
         if time.monotonic() < self._deadline:
             return ""
         return archive.error or f"the archive has not reached index={self._expected_index} of the log"
+
+
+class ConnectionWatchdog:
+    """Notices that a member has no leader because its TCP connections have not recovered from a partition.
+
+    etcd 3.5 never closes a silent peer stream, so the stream resumes only at the kernel's next
+    retransmission, whose timeout has doubled throughout the partition. A restart opens new connections.
+    """
+
+    def __init__(self, majority_count: int, timeout_seconds: float) -> None:
+        self._majority_count, self._timeout_seconds = majority_count, timeout_seconds
+        self.reset_connections()
+
+    def reset_connections(self) -> None:
+        self._contact_times: dict[tuple[str, int], float] = {}
+        self._partition_end_time = -float("inf")
+        self._stall_start_time: float | None = None
+
+    def detect_stall(self, is_leaderless: bool, peers: Sequence[ReplicaReport]) -> bool:
+        """Return whether, after a recent partition, a reachable majority has elected no leader in time."""
+        now = time.monotonic()
+        for peer in peers:
+            if (process := peer.processes.get("etcd")) and process.pid:
+                if now - self._contact_times.get((peer.name, process.pid), now) > _MIN_PARTITION_SECONDS:
+                    self._partition_end_time, self._stall_start_time = now, None
+                self._contact_times[peer.name, process.pid] = now
+        is_partition_recent = now - self._partition_end_time < _MAX_RETRANSMISSION_SECONDS
+        if not (is_leaderless and is_partition_recent and len(peers) + 1 >= self._majority_count):
+            self._stall_start_time = None
+            return False
+        self._stall_start_time = self._stall_start_time or now
+        return now - self._stall_start_time > self._timeout_seconds
 
 
 class Watchdog:

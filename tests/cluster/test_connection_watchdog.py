@@ -1,0 +1,34 @@
+"""The fault `network/move_partition` tests the same on real processes."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from fleetgrad.server.supervisor import watchdog
+from fleetgrad.server.supervisor.reports import ProcessReport, ReplicaReport
+
+
+@pytest.mark.parametrize(
+    ("partition_end", "later_pid", "leaderless_seconds", "majority_count", "expected_restart_times"),
+    [
+        pytest.param(40, 1, range(11, 300), 2, [44], id="no leader after a partition"),
+        pytest.param(40, 1, range(60, 300), 2, [64], id="the leader fails before the retransmission"),
+        pytest.param(40, 1, range(11, 43), 2, [], id="an election succeeds"),
+        pytest.param(40, 1, range(170, 300), 2, [], id="the partition is long past"),
+        pytest.param(40, 2, range(11, 300), 2, [], id="the peer has restarted"),
+        pytest.param(13, 1, range(11, 300), 2, [], id="a short gap"),
+        pytest.param(40, 1, range(11, 300), 3, [], id="only a minority answers"),
+    ],
+)
+def test_member_restarts_once_and_only_for_stale_connections(
+    monkeypatch, partition_end, later_pid, leaderless_seconds, majority_count, expected_restart_times
+):
+    connection_watchdog, restart_times = watchdog.ConnectionWatchdog(majority_count, timeout_seconds=3), []
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
+    for now in range(1, 300):
+        process = ProcessReport(1 if now < partition_end else later_pid, start_count=1)
+        peers = [] if 10 <= now < partition_end else [ReplicaReport("b", None, processes={"etcd": process})]
+        if connection_watchdog.detect_stall(now in leaderless_seconds, peers):
+            restart_times.append(now)
+            connection_watchdog.reset_connections()
+    assert restart_times == expected_restart_times
