@@ -231,3 +231,10 @@ def test_rounding_is_unbiased_and_shorter_in_the_metric_than_independent_roundin
     independent_errors = np.floor(values + rng.random(errors.shape)) - values
     assert (np.abs(errors.mean(axis=0)) < 4 * errors.std(axis=0) / 20 + 0.01).all()
     assert np.linalg.norm(errors @ factors.T) < np.linalg.norm(independent_errors @ factors.T) / 2
+
+
+def test_strong_signal_from_many_episodes_is_not_refused():
+    fleet = Fleet()
+    fleet.config = LearningConfig(episodes_per_gradient=1024)
+    fleet.restart_learner()
+    assert fleet.train_policy(1).accepted.all()

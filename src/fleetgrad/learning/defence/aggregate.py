@@ -88,6 +88,7 @@ def _estimate_covariance(
 
 
 def _compute_support(rows: FloatArray, scales: FloatArray, is_member: BoolArray) -> float:
-    """Return the mean of the other rows along the mean of the members."""
-    member_sum, other_sum = np.array([is_member, ~is_member]) * scales @ rows
-    return float(other_sum @ member_sum / max(np.sum(~is_member) * np.linalg.norm(member_sum), 1e-30))
+    """Return the median of the other rows along the mean of the members."""
+    member_sum = is_member * scales @ rows
+    products = rows @ member_sum * scales / max(float(np.linalg.norm(member_sum)), 1e-30)
+    return float(np.median(products[~is_member]))

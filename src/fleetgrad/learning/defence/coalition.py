@@ -7,12 +7,12 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.covariance import Covariance
 
-COALITION_FRACTIONS = (0.2, 0.1)
+COALITION_FRACTIONS = (0.2, 0.1, 0.05)
 """The search for one fraction finds groups of 0.7 to 1.4 times that size."""
-_MIN_GAP = 0.15
+_MIN_GAP = 0.22
 """Plus one over the square root of the row count. A perfectly separated group has a gap of one."""
 _GAP_EXPONENT = 12
-_UNOPPOSED_WEIGHT = 0.3
+_UNOPPOSED_SHARE = 0.06
 _MAX_OPPOSITION = 0.06
 _START_AXIS_COUNT = 16
 _ITERATIONS = 8
@@ -32,11 +32,12 @@ class Coalition(NamedTuple):
         """Return the weight of each member.
 
         Honest agents that the policy hurts also form such a group. So it keeps the share of the simulator's
-        members that resemble it, `simulator_fraction`. If the simulator lacks them, it keeps a weight that
-        falls to zero as the other rows oppose it. `support` is their mean along the group's mean.
+        members that resemble it, `simulator_fraction`. In case the simulator lacks them, it keeps a further
+        share that falls to zero as the majority opposes it. `support` is the median of the other rows along
+        the group's mean.
         """
-        unopposed_weight = _UNOPPOSED_WEIGHT * max(1 + support / _MAX_OPPOSITION, 0)
-        return min(self.gap_ratio**-_GAP_EXPONENT + simulator_fraction / self.fraction + unopposed_weight, 1)
+        share = simulator_fraction + _UNOPPOSED_SHARE * min(max(1 + support / _MAX_OPPOSITION, 0), 1)
+        return min(self.gap_ratio**-_GAP_EXPONENT + share / self.fraction, 1)
 
 
 def find_coalitions(covariance: Covariance, start_scores: FloatArray) -> list[Coalition]:
