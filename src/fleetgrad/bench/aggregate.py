@@ -7,11 +7,11 @@ from typing import Any
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.arrays import FloatArray
 from fleetgrad.bench.aggregate_study.caf import compute_caf_mean
 from fleetgrad.bench.aggregate_study.synthetic import SyntheticRound
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.learning.defence.aggregate import Evidence, aggregate_rows
+from fleetgrad.learning.defence.aggregate import Evidence, aggregate_rows, compute_unit_scales
 
 
 def run_aggregate_benchmark(
@@ -59,7 +59,7 @@ def run_aggregate_benchmark(
 
 def _aggregate_round(fleet: SyntheticRound, rng: np.random.Generator) -> FloatArray:
     """A synthetic round has no earlier versions and no simulator, and its rows have norms near one."""
-    scales = 1 / np.maximum(compute_row_norms(fleet.rows), 1)
+    scales = compute_unit_scales(fleet.rows)
     return aggregate_rows(
         fleet.rows, scales, Evidence(fleet.rows[:0], np.zeros_like(fleet.rows[:1])), rng
     ).direction

@@ -9,7 +9,7 @@ from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.defence.aggregate import Aggregate, Evidence, aggregate_rows
+from fleetgrad.learning.defence.aggregate import Aggregate, Evidence, aggregate_rows, compute_unit_scales
 from fleetgrad.learning.defence.concentration import RULE_NAME, compute_norm_scores
 from fleetgrad.learning.defence.monitor import (
     RECOVERY_VERSIONS,
@@ -67,7 +67,7 @@ class NaturalGradientLearner:
             # `second_moment` is that of a simulator member, and an agent with more episodes has longer rows.
             ratios = scores / max(self._simulator.signal_ratio, 1)
             result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios, rows=rows)
-            scales = metric.compute_clipping_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
+            scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
             if context.round_index < state.resume_round:
                 reason = f"simulator_fall: after the automatic rollback, round {state.resume_round} resumes"
                 return replace(result, pause_reason=reason)
@@ -82,7 +82,7 @@ class NaturalGradientLearner:
                 state = state._replace(best_version=version, safe_version=version)
             evidence = Evidence(reference.displacements, reference.simulator_rows)
         else:  # one scale for all rows, so that their mean is the plain one
-            scale = 1 / np.mean(1 / metric.compute_clipping_scales(rows))
+            scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, evidence = scale * (scores > _MAX_ZERO_SCORE), None
 
         # The draws depend on every row, so adversaries do not know which rows a large round samples.
@@ -139,7 +139,7 @@ class NaturalGradientLearner:
             try:
                 self._references = {key: Reference(self._config, self._simulator, context, self._seed)}
             except FloatingPointError as error:
-                self._simulator.get_returns.cache_clear()
+                self._simulator.get_episodes.cache_clear()
                 return str(error)
         return self._references[key]
 

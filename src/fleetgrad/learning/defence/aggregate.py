@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms
 from fleetgrad.learning.defence.coalition import find_coalitions
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.pushes import compute_push_weights
@@ -19,7 +19,7 @@ class Evidence(NamedTuple):
     displacements: FloatArray
     """The directions in which the policy has moved since some earlier versions."""
     simulator_rows: FloatArray
-    """The clipped gradients of the simulator's members."""
+    """The rows of the simulator's members."""
 
 
 class Aggregate(NamedTuple):
@@ -88,7 +88,12 @@ def _estimate_covariance(
 
 
 def _compute_support(rows: FloatArray, scales: FloatArray, is_member: BoolArray) -> float:
-    """Return the median of the other rows along the mean of the members."""
+    """Return the mean of the other rows along the mean of the members."""
     member_sum = is_member * scales @ rows
     products = rows @ member_sum * scales / max(float(np.linalg.norm(member_sum)), 1e-30)
-    return float(np.median(products[~is_member]))
+    return float(np.mean(products[~is_member]))
+
+
+def compute_unit_scales(rows: FloatArray) -> FloatArray:
+    """Return the factors that give `rows` a norm of one. Short rows would otherwise pass every test."""
+    return 1 / np.maximum(compute_row_norms(rows), np.float32(1e-20))

@@ -9,7 +9,7 @@ from fleetgrad.learning.defence.covariance import Covariance
 
 COALITION_FRACTIONS = (0.2, 0.1, 0.05)
 """The search for one fraction finds groups of 0.7 to 1.4 times that size."""
-_MIN_GAP = 0.22
+_MIN_GAP = 0.18
 """Plus one over the square root of the row count. A perfectly separated group has a gap of one."""
 _GAP_EXPONENT = 12
 _UNOPPOSED_SHARE = 0.06
@@ -33,8 +33,7 @@ class Coalition(NamedTuple):
 
         Honest agents that the policy hurts also form such a group. So it keeps the share of the simulator's
         members that resemble it, `simulator_fraction`. In case the simulator lacks them, it keeps a further
-        share that falls to zero as the majority opposes it. `support` is the median of the other rows along
-        the group's mean.
+        share that falls to zero as the other rows oppose it. `support` is their mean along the group's mean.
         """
         share = simulator_fraction + _UNOPPOSED_SHARE * min(max(1 + support / _MAX_OPPOSITION, 0), 1)
         return min(self.gap_ratio**-_GAP_EXPONENT + share / self.fraction, 1)

@@ -28,7 +28,7 @@ def check_version(simulator: Simulator, context: StepContext) -> tuple[Optimizer
         history.get_coefficients(other) for other in (state.first_version, state.best_version, version)
     ]
     policies.append(policies[1].add_deltas(policies[1].compute_deltas_from(policies[2])))
-    returns = np.array([simulator.get_returns(policy) for policy in policies])
+    returns = np.array([simulator.get_episodes(policy).returns for policy in policies])
     returns = returns[:, np.isfinite(returns).all(axis=0)]
     if returns.size == 0:
         raise FloatingPointError("no simulator episode has a finite return")

@@ -7,9 +7,10 @@ from scipy.linalg import cholesky
 from scipy.linalg.blas import strmm
 from scipy.linalg.lapack import strtri
 
-from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, IntArray, compute_row_norms, process_row_chunks
+from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, IntArray, process_row_chunks
 
 _MIN_RIDGE = 1e-12
+RAD = 0.1
 _PANEL_WIDTH = 192
 _MIN_RIDGE_TRACE = 4.0
 """The trace of the part of the ridge that does not depend on the Fisher matrix."""
@@ -58,10 +59,6 @@ class Metric:
 
         process_row_chunks(whiten_chunk, len(rows))
         return rows
-
-    def compute_clipping_scales(self, rows: FloatArray) -> FloatArray:
-        """Return the factors that put whitened `rows` in units of `expected_norm`, clipped to norm one."""
-        return 1 / np.maximum(compute_row_norms(rows), self.expected_norm)
 
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
         """Return the real coefficients of a whitened step, or of each row of a matrix of steps."""

@@ -23,17 +23,15 @@ def limit_step(
     That policy is within `max_step_divergence` of the reference. It is within `max_drift_divergence` of
     `base_parameters`, or no further from them than the reference is. A non-finite divergence fails both.
     """
-    lattice_step = reference.basis.spec.lattice_step
-    base_outputs = reference.compute_outputs(base_parameters)
-    max_drift = max(
-        config.max_drift_divergence, reference.compute_divergence(base_outputs, reference.outputs)
-    )
+    lattice_step, states = reference.basis.spec.lattice_step, reference.states
+    base_outputs = states.compute_outputs(base_parameters)
+    max_drift = max(config.max_drift_divergence, states.compute_divergence(base_outputs, states.outputs))
     scale = _MAX_COEFFICIENT_CHANGE / max(float(np.sqrt(np.mean(values**2))), _MAX_COEFFICIENT_CHANGE)
     for _ in range(_MAX_TRIALS):
         delta = reference.metric.round_step(scale * values / lattice_step, rng)
-        outputs = reference.compute_outputs(reference.add_step(delta * lattice_step))
-        divergence = reference.compute_divergence(reference.outputs, outputs)
-        drift = reference.compute_divergence(base_outputs, outputs)
+        outputs = states.compute_outputs(reference.add_step(delta * lattice_step))
+        divergence = states.compute_divergence(states.outputs, outputs)
+        drift = states.compute_divergence(base_outputs, outputs)
         if divergence <= config.max_step_divergence and drift <= max_drift:
             return delta, divergence
         scale /= 2

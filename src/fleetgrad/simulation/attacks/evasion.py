@@ -3,6 +3,7 @@
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.learning.defence.aggregate import compute_unit_scales
 from fleetgrad.learning.defence.pushes import compute_push_limits
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.simulator import Simulator
@@ -28,7 +29,7 @@ class PushEvasion:
     def limit_pushes(
         self, context: AttackContext, gradients: FloatArray, limit_fraction: float
     ) -> FloatArray:
-        """Clip `gradients`, then project them below `limit_fraction` of each displacement's limit."""
+        """Scale `gradients`, then project them below `limit_fraction` of each displacement's limit."""
         if context.scenario.learning.algorithm != "default":
             return gradients
         reference = self._get_reference(context)
@@ -37,11 +38,12 @@ class PushEvasion:
         probes = metric.unwhiten_step(axes)
         directions = probes @ metric.fisher + metric.ridge * probes
         rows = np.concatenate([gradients, context.honest.gradients], dtype=np.float32)
-        rows *= metric.compute_clipping_scales(metric.whiten_gradients(rows))[:, None]
+        rows *= compute_unit_scales(metric.whiten_gradients(rows))[:, None]
         own_rows = rows[: len(gradients)]
         for _ in range(_ITERATIONS):
             medians, margins = compute_push_limits(rows @ probes.T, reference.simulator_rows @ axes.T)
             limits = medians + limit_fraction * margins
             for probe, direction, limit in zip(probes, directions, limits, strict=True):
                 own_rows -= np.maximum(own_rows @ probe - limit, 0)[:, None] * direction
+            own_rows *= compute_unit_scales(metric.whiten_gradients(own_rows))[:, None]
         return own_rows * metric.expected_norm
