@@ -17,13 +17,21 @@ MAX_SERIAL_ROW_COUNT = 4096
 _CHUNK_ROW_COUNT = 512
 """The temporaries of a chunk stay in the cache, and the allocator reuses them without page faults."""
 _MAX_THREAD_COUNT = 8
+_TYPICAL_WIDTH = 1024
 
 
-def process_row_chunks(process_chunk: Callable[[slice], Result], row_count: int) -> list[Result]:
-    """Call `process_chunk` on slices that partition the rows, in threads above MAX_SERIAL_ROW_COUNT."""
-    if row_count <= MAX_SERIAL_ROW_COUNT:
+def process_row_chunks(
+    process_chunk: Callable[[slice], Result], row_count: int, width: int = _TYPICAL_WIDTH
+) -> list[Result]:
+    """Call `process_chunk` on slices that partition the rows, in threads above MAX_SERIAL_ROW_COUNT.
+
+    A `width` above the default lowers that threshold and the rows per slice in proportion.
+    """
+    width_ratio = max(width // _TYPICAL_WIDTH, 1)
+    if row_count * width_ratio <= MAX_SERIAL_ROW_COUNT:
         return [process_chunk(slice(0, row_count))]
-    chunks = [slice(start, start + _CHUNK_ROW_COUNT) for start in range(0, row_count, _CHUNK_ROW_COUNT)]
+    chunk_row_count = max(_CHUNK_ROW_COUNT // width_ratio, 1)
+    chunks = [slice(start, start + chunk_row_count) for start in range(0, row_count, chunk_row_count)]
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "rows") as executor:
         return list(executor.map(process_chunk, chunks))
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms, process_row_chunks
 from fleetgrad.learning.defence.coalition import find_coalitions
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.pushes import compute_push_weights
@@ -79,11 +79,18 @@ def _estimate_covariance(
     rows: FloatArray, scales: FloatArray, sample: IntArray, weights: FloatArray
 ) -> tuple[FloatArray, Covariance]:
     """Return the weighted mean of the sampled rows, and the covariance of their weighted deviations."""
-    deviations = rows[sample]
-    deviations *= scales[sample, None]
+    deviations = np.empty((len(sample), rows.shape[1]), rows.dtype)
+
+    def scale_chunk(chunk: slice) -> None:
+        np.multiply(rows[sample[chunk]], scales[sample[chunk], None], out=deviations[chunk])
+
+    def center_chunk(chunk: slice) -> None:
+        deviations[chunk] -= center
+        deviations[chunk] *= weights[sample[chunk], None]
+
+    process_row_chunks(scale_chunk, *deviations.shape)
     center = weights[sample] @ deviations / weights[sample].sum()
-    deviations -= center
-    deviations *= weights[sample, None]
+    process_row_chunks(center_chunk, *deviations.shape)
     return center, Covariance(deviations)
 
 
