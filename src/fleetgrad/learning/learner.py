@@ -28,6 +28,8 @@ MAX_BLOCK_SIZE = 8192
 """The metric is a dense matrix over the active block."""
 _MAX_ZERO_SCORE = 1e-6
 """An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
+_FULL_STEP_ROW_COUNT = 100
+"""A smaller round takes a shorter step, so that the step has no more sampling noise."""
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
 
@@ -85,11 +87,12 @@ class NaturalGradientLearner:
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, evidence = scale * (scores > _MAX_ZERO_SCORE), None
 
-        # The draws depend on every row, so adversaries do not know which rows a large round samples.
+        # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         aggregate = aggregate_rows(rows, scales, evidence, rng)
         decay = 1 / (1 + state.step_index / config.step_decay_versions)
         step_size = config.step_size * max(decay, config.min_step_fraction)
+        step_size *= min(len(rows) / _FULL_STEP_ROW_COUNT, 1) ** 0.5
         # Adversaries cannot move the median of the declared versions out of the honest range.
         base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
         step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)

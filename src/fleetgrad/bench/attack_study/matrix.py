@@ -12,7 +12,7 @@ from fleetgrad.simulation.attacks.registry import ATTACKS, BUILDING_ATTACKS
 HONEST = "none"
 DEFAULT_VARIANT = "default"
 SHORT_UNFILTERED_VARIANT = "unfiltered_1_hour"
-WORST_ATTACK = "drift_small"
+WORST_ATTACK = "subgroup_minority"
 """The worst in tuning runs."""
 BYTE_BUDGETS = (10_000, 30_000)
 

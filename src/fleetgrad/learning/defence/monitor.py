@@ -11,7 +11,7 @@ RECOVERY_VERSIONS = 8
 """An honest fleet reverses a step that was too long within this many versions."""
 ROLLBACK_PAUSE_ROUNDS = 20
 _GAIN_TOLERANCE = 0.5
-"""Of the best version's gain over the first."""
+"""Of the best version's gain over the first, or of its excused loss, which is the simulator's error."""
 _SAFE_FALL = 0.25
 _MIN_AGREEING_FRACTION = 0.15
 
@@ -33,7 +33,7 @@ def check_version(simulator: Simulator, context: StepContext) -> tuple[Optimizer
     if returns.size == 0:
         raise FloatingPointError("no simulator episode has a finite return")
     first, best, current, opposite = returns.mean(axis=1)
-    tolerance = np.linalg.norm(returns[1]) / returns.shape[1] + _GAIN_TOLERANCE * max(best - first, 0)
+    tolerance = np.linalg.norm(returns[1]) / returns.shape[1] + _GAIN_TOLERANCE * abs(best - first)
     fall = float(max(best - current - max(opposite - best, 0), 0) / max(tolerance, 1e-30))
     return state._replace(
         best_version=version if current > best else state.best_version,
