@@ -105,12 +105,35 @@ The simulator's quantile relaxes the limit exactly where the simulator agrees th
 Adding unit noise to some of the simulator's states let the metric and the displacements see groups that the simulator lacks. `valve` under `harm_rarest_group` went from 3.1 to 6.6. It also replaces the metric repair,
 through which a noisy majority had inverted the filter: with a simulator of diversity 0.1, honest training reaches 1.61 even without it.
 
+## 6. What the first full-size matrix and the independent attacks broke
+
+The design of sections 1 to 5 (commit 7107386) ran for 6 hours at full size on seed 9101. Of the 53 attacks that finished, 51 kept 0.95. But `identical` kept 0.73 and
+`subgroup_minority` 0.89, and on `year.toml`, `drift_cancelling` kept 0.45. Runs of one hour had shown none of this, partly because our tuning set lacked `identical`. Independent attacks also
+broke it: `subgroup_small` projects its rows just under every push limit, and sent a [96, 96] network below version 0. The figures below are from that network, where an honest run has 1.55.
+
+| Change | `identical` | `subgroup_small` | Its group halved | `battery`, `harm_rarest_group` |
+|---|---|---|---|---|
+| None | | 1.23 | 1.13 | 1.24 |
+| A third search, for groups of 5%; support by the median | 1.41 | 1.51 | 1.39 | 1.23 |
+| A gap of 0.35, so that almost no group is found | 1.40 | | | 0.37 |
+| A push test on only the simulator episodes that lost return; a gap of 0.2; half as many anchors | 1.41 | 1.50 | 1.43 | 1.47 |
+| **That, with short rows lengthened** | 1.52 | 1.50 | 1.44 | 1.41 |
+
+**Wrong guess:** that `identical` also worked by framing an honest group. Its rows had a norm of 0.13, so they lay near the median of every test and kept their full weight, while honest rows lost half.
+Rows now all have norm one, which also removes the clipping radius.
+
+Groups that pull back cannot simply keep their weight: `inventory` under `harm_rarest_group` then falls from 13.1 to 7.1. Support by the median, not the mean, helped buildings a little and cost
+`inventory` and `valve` much more. The unopposed part is now a share of 6% and not a weight of 0.3, so that a small honest group loses less. A direct pull towards the earlier version on the hurt episodes
+gained up to 0.07 on `battery`, and was dropped because the simulator would then turn steps.
+
+A list of group sizes is not a cure: a group under 3.5% still passes, and costs about 0.07 of the gain on the small network. The deeper weakness is that a row which evades the push tests counts twice as
+much as the mean honest row. Tests that adversaries cannot compute, from a secret seed, are the next thing to try.
+
 ## Tried and dropped
 
 | Idea | Result |
 |---|---|
 | Add back what the weights remove from the simulator's own rows | Honest 1.54, not 1.60: it pulls towards the simulator's optimum |
-| A displacement on only the simulator episodes that lost return | `battery` under `harm_rarest_group` 1.05 to 1.45. Used alone, `valve` under `ipm_noisy` 4.5 to 6.9. But buildings lose 0.01 to 0.03 under every attack tried. The best next thing to try |
 | Clipping at three expected norms, softly | `year` under `variance_mimicry` 0.67 to 0.89; `valve` under `ipm_noisy` 5.9 to 3.5 |
 | Pessimism within the round, on top of the weights | No consistent gain |
 | Displacements of at most 16 versions | `drift_minority` 1.47, not 1.55 |

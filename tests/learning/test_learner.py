@@ -12,6 +12,8 @@ from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.optimizer.corrective import take_corrective_steps
 from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
+from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.quantizer import decode_gradients, encode_gradient
 from tests.learning.harness import Fleet, SparseTask, TrackingTask
 
@@ -238,3 +240,12 @@ def test_strong_signal_from_many_episodes_is_not_refused():
     fleet.config = LearningConfig(episodes_per_gradient=1024)
     fleet.restart_learner()
     assert fleet.train_policy(1).accepted.all()
+
+
+def test_loss_on_the_simulator_adds_a_displacement_that_honest_rows_oppose():
+    fleet = Fleet(max_increment_divergence=0.02)
+    fleet.train_policy(1, attack=np.negative, adversary_count=40)
+    reference = Reference(fleet.config, Simulator(fleet.config, fleet.basis, fleet.task), fleet.context, 0)
+    assert len(reference.displacements) == 2  # since version 0: in all states, and in the hurt episodes
+    honest_mean = reference.metric.whiten_gradients(fleet.collect_batch().gradients.mean(axis=0))
+    assert reference.displacements[-1] @ honest_mean < 0
