@@ -1,0 +1,80 @@
+# The audit of release 0.5.0
+
+## Problem
+
+The campaigns run on one machine, with disks in memory, on etcd 3.4.16, and with one short fault at a time. `fleetgrad check` shares
+its decoders with the system. So they do not test `fsync`, the recommended etcd 3.5 under partitions, or faults that overlap.
+
+## Method
+
+`tests/faults/audit/schedule.toml` lists the faults, and `checker.py` beside it tests the first table of `docs/promises.md`, except
+`one_row_per_window`. It is stricter than `fleetgrad check` in two ways: a served version must be in a majority of the archives, and
+every manifest record must match a payload that a client sent. Its test seeds a violation of each promise.
+
+Each replica had its own virtual machine: two cores for `disks` and `upgrade`, and five cores shared by four clusters for `learning`.
+`upgrade` used etcd 3.4.16, and the others 3.5.30. Every fleet was `scenarios/murrow.toml` with seed 7701. The `learning` fleets ran at
+`time_scale=15`. Their histories were checked against a backup, and `versions verify` compared the replicas.
+
+## Results
+
+The first run was on `a96130b`. The two checkers agreed on every verdict.
+
+| Schedule and fleet | Requests | Acknowledged | Last version | Violations |
+|---|---|---|---|---|
+| `disks` | 305,791 | 24,836 | 126 | 0 |
+| `upgrade` | 200,131 | 12,697 | 152 | 2,575 in `fleetgrad check`. 0 in `checker.py` without the 1,754 `MALFORMED` outcomes from before the last 0.4.0 replica stopped |
+| `learning`, honest, 6 hours | 575,256 | 172,319 | 699 | 0 |
+| `learning`, 20% `mixed`, 6 hours | | | 696 | Not checked: the fleet's machine was lost with its history, for an unknown reason |
+| `learning`, 70% `huge_noise`, 1.5 hours | 104,639 | 2,406 | 3 | 0 |
+| `learning`, 70% `negated_reward`, 2 hours | 189,633 | 46,924 | 166 | 0 |
+
+The thermostat's return is -4.303, tuned pre-cooling's -2.913 and version 0's -2.982. The honest run ended at -2.649 and `mixed` at -2.672:
+0.986 of the gain over the thermostat, and 0.93 of that over version 0. Under `huge_noise`, 168 of 181 rounds paused as `too_few_passed`, and all 18,396
+decided noise rows were filtered. The takeover caused 3 rollbacks and 41 rounds paused as `simulator_fall`. **That pause ends by itself**, so 163
+versions were committed, and the evaluated return fell as low as -3.746.
+
+When a bare majority came back with one old or empty disk, the cluster refused service until the third replica returned, as it must.
+
+## A connected majority had no leader
+
+Both checkers passed the first run, but a probe of `/readyz` showed that the whole cluster stopped when the partition moved from one
+replica to the next: for 11 s and 25 s in `disks`, and for 38 s in `learning`. `upgrade` had the same partitions and kept its quorum.
+
+Service resumed 26 s and about 55 s after the affected link had been cut, which are retransmission times of TCP. In etcd's
+`client/pkg/transport`, `NewTimeoutTransport` sets the read timeout through `Dial`, and `NewTransport` sets `DialContext`, which Go
+prefers. That would explain why a silent peer stream stays open on 3.5 (by reading, and not at the tag of 3.5.30). The kernel's
+timeout doubles up to 120 s. The existing watchdog restarts a member only while the others have a quorum.
+
+| Option | Result |
+|---|---|
+| Lower `tcp_retries2` | Not tried. It needs root, changes the whole host, and leaves the default wrong |
+| Restart any leaderless member | Not tried. It would interrupt slow elections on an overloaded machine, repeatedly |
+| Restart once, if the same etcd process of a peer answers again after 5 s of silence, a majority answers, and six election timeouts pass without a leader | Chosen: `ConnectionWatchdog` |
+
+The new fault `network/move_partition` reproduces it on etcd 3.5.30. Without the fix, no replica served within 25 s. With it, the quorum
+was back after 10 s and a version followed after 14 s. A graceful stop wasted 2 s, because a leaderless etcd does not exit, so the
+member is killed. `load/cpu_starvation` caused no restart.
+
+Two things remain. `make campaign-test` uses etcd 3.4.16, on which this fault should pass without the fix, so put 3.5 on `PATH` to test it.
+And in one `network/drop_inbound_connections` on 3.5.30, directly after a partition, a third replica refused requests for 20 s while the
+other two kept training.
+
+## Other observations
+
+- A 0.4.0 gateway answers `MALFORMED` without a log entry, and may give another outcome later. Both checkers report that in `upgrade`.
+  Only the hostile clients received it. Release 0.5.0 commits the outcome.
+- `fleetgrad fleet` of 0.4.0 trains through the upgrade, but cannot write its final report, because it cannot decode `job_update`.
+- A wrong guess: overwriting only the changed files in place was meant to look like a block-level snapshot. The marker exposed it as a
+  copy, so the first run did not test the peers' records. `hide_copy` replaced it.
+- The checker's own first failures were its bugs: indexes start at 1, and a reply lists the queries' outcomes before the submission's.
+
+## Review of changed tests
+
+| Test | Verdict |
+|---|---|
+| `tests/agent/test_rollback.py`, the longest round trip | As strict. The helper must wait for one reply, and the mean round trip was too short for that. Tests without jitter are unchanged |
+| `tests/history/test_seeded_bugs.py` | As strict. Without validation the same bugs reach the checker, and a new test covers validation |
+| Rotation rows in `tests/agent/test_links.py` and `test_catch_up.py` | As strict at the old rotation of 120. **Looser at the new default of 30**: 65 instead of 50 KB per hour, and 3 instead of 2 hours to resume on a 30 KB budget. These are real costs of the default. The byte budget's assertion is unchanged |
+| `database_end` in `tests/cluster/test_recovery.py` | As strict about data. A cut through a live entry must still replace the member. The old cut no longer must, but every retained entry is compared |
+| `tests/faults`, live | Moved and marked. No limit, load or seed changed |
+| `tests/faults`, model | Stricter: it drives the real commit state machine and adds automatic rollbacks. `make test` now runs 200 of the 2,000 short schedules and none with ICMP errors; `make unit-test` runs all |
