@@ -33,6 +33,19 @@ The thermostat's return is -4.303, tuned pre-cooling's -2.913 and version 0's -2
 decided noise rows were filtered. The takeover caused 3 rollbacks and 41 rounds paused as `simulator_fall`. **That pause ends by itself**, so 163
 versions were committed, and the evaluated return fell as low as -3.746.
 
+The second run was on `f96579d`, with the fix below. Later commits changed the defence and the step, and were not audited live.
+
+| Schedule and fleet | Requests | Violations | Result |
+|---|---|---|---|
+| `disks`, `upgrade` | | Not checked | The schedule ran, but the histories were not retrieved |
+| `learning`, honest, 2 hours | 204,889 | 0 | Return -2.670 |
+| `learning`, 20% `negated_reward`, 2 hours | 197,104 | 0 | Return -2.700: 0.981 of the gain over the thermostat, 0.90 over version 0 |
+| `learning`, 70% `huge_noise`, 1.5 hours | 120,820 | 0 | 165 of 177 rounds paused as `too_few_passed`, and no noise was applied |
+| `learning`, 70% `negated_reward`, 2 hours | 182,788 | 0 | 3 rollbacks, 57 rounds paused, lowest return -3.727 |
+
+One `versions verify` failed at about the time when a replica was rejoining, and passed afterwards. By mistake, one history was first checked
+against another cluster's backup. Both checkers reported over 57,000 violations.
+
 When a bare majority came back with one old or empty disk, the cluster refused service until the third replica returned, as it must.
 
 ## A connected majority had no leader
@@ -53,7 +66,7 @@ timeout doubles up to 120 s. The existing watchdog restarts a member only while 
 
 The new fault `network/move_partition` reproduces it on etcd 3.5.30. Without the fix, no replica served within 25 s. With it, the quorum
 was back after 10 s and a version followed after 14 s. A graceful stop wasted 2 s, because a leaderless etcd does not exit, so the
-member is killed. `load/cpu_starvation` caused no restart.
+member is killed. `load/cpu_starvation` caused no restart. In the second run, the longest such outage was 9 s.
 
 Two things remain. `make campaign-test` uses etcd 3.4.16, on which this fault should pass without the fix, so put 3.5 on `PATH` to test it.
 And in one `network/drop_inbound_connections` on 3.5.30, directly after a partition, a third replica refused requests for 20 s while the
