@@ -168,3 +168,86 @@ release 0.2.0, against 103 s (97 to 118) with 0.1.0, and `fleetgrad demo` commit
 Release 0.3.0 runs all of it at 98.6 (98.2 to 98.7), below the goal. In alternating runs of the first hour it is 2% slower
 than 0.2.0, with 1% more CPU time and 1% more gradients. The other 3% may be the host, on which 0.2.0's first hour also fell
 from 83 to 80. The six hours were not alternated, and the difference was not profiled.
+
+## Release 0.5.0: the benchmark's load triggered the automatic rollback
+
+`bench round` committed 4 and 5 of 12 versions in two of three runs. The load replayed version 0's mean gradient, so `simulator_fall` rose
+by 0.1 a version and the learner rightly rolled back at version 10. The failover benchmark and the fault testbed do not use that load.
+
+The slow rounds afterwards came from the generator. It learns versions only from applied outcomes, so after a rollback all its submissions
+are stale. A round with too few rows stays open for 0.8 rounds, which is 1.6 s. The generator also ignores a pending reply and asks again only
+after 6 s, which fits the 5.6 s delays and the submissions left unacknowledged at the end. That part was read from the code, not traced.
+
+| Load | `simulator_fall`; above 1 rolls back |
+|---|---|
+| Constant mean | 1.0 at version 10 |
+| Sign alternating with the version | 0.99 at version 21: the steps do not cancel |
+| Zero mean, constant colluders | At most 0.06 in 58 versions |
+| Zero mean, alternating colluders (chosen) | At most 0.02 in 58 versions; a step still changes 74% of the block |
+
+`round`, `ingest` and `scale` now fail if a measured round pauses. In `round`, the learners used 21 CPU seconds against 11 in 0.4.0.
+
+Threads now scale and center the covariance sample, with bit-identical results. Their gain was not timed alone, and the aggregate still takes
+1.03 and 1.12 s, since a coalition causes a second Gram matrix. The second run skipped the untimed CAF reference.
+Two runs of `bench simulate` reached a timeout after about 300 s, with about 5 cores busy. The serial learning step is the suspect; it was not profiled.
+
+### Figures moved from the manual
+
+These are of release 0.4.0 with the earlier load, unless they name another. Round p99 was 0.62 s (`33c7887`: 0.77 s), ingest 11,600 a second
+(`33c7887`: 10,900) and the aggregate 1.00 s.
+
+Errors on the same rows, in units of the honest sample mean's, for seed 0. CAF is the benchmark's own implementation.
+
+| Attack | fleetgrad | CAF |
+|---|---|---|
+| ALIE | 1.07 | 1.22 |
+| Inner-product manipulation | 1.20 | 0.97 |
+| A shift by the median distance | 1.20 | 0.99 |
+| Mimicry, 2 sigma on eigenvector 1 | 1.33 | 3.64 |
+| 4 sigma on eigenvector 1 | **2.80** | 2.45 |
+| 4 sigma on eigenvector 10 | 1.05 | **3.77** |
+| 8 sigma on eigenvector 64 | 1.05 | 2.95 |
+
+Throughput grows with the number of gateway workers, up to about six. Beyond that the one learner is the limit, and a round takes at most
+30,000 rows. Each row has two runs of `bench ingest --round-seconds 1.5 --rounds 8 --cores 20`.
+
+| Loaded replicas | Workers each | Further options | Submissions a second | `limited_by` |
+|---|---|---|---|---|
+| 1 of 3 | 1 | `--loaded-replicas 1 --gateway-workers 1 --offered-rate 7000` | 3,600 and 3,800 | Gateways |
+| 1 of 3 | 2 | `--loaded-replicas 1 --offered-rate 14000` | 4,500 and 5,000 | Gateways |
+| 3 | 1 | `--gateway-workers 1 --offered-rate 20000` | 6,900 and 8,000 | Gateways |
+| 3 | 2 | `--offered-rate 20000` | 12,200 and 14,100 | Learner, round size |
+| 5 | 2 | `--replicas 5 --offered-rate 20000` | 12,400 and 15,500 | Learner |
+
+The first three rows are offered two to three times what they acknowledge, so they show throughput under overload.
+
+#### Growth with the fleet
+
+One run each of `bench scale --enrolled E --online O --replicas 3 --gateway-workers 1 --steady-seconds 180` with
+release 0.3.0, on 4 to 6 cores of an overloaded machine. Each includes the leader's loss and the storm, and every round committed a version.
+
+| Size | Enrolled | Online | CPU of all replicas | Largest replica | Longest close to entry | Answered fetches, p99 | Storm |
+|---|---|---|---|---|---|---|---|
+| Murrow Grid | 20,000 | 3,000 | 0.86 cores | 0.69 GB | 0.6 s | 0.56 s | 13 s |
+| 3 times | 60,000 | 9,000 | 0.87 cores | 0.78 GB | 0.6 s | 0.34 s | 13 s |
+| 10 times | 200,000 | 30,000 | 0.95 cores | 1.14 GB | 0.7 s | 0.37 s | 14 s |
+
+Each further 3,000 online controllers add about 50 MB to the largest replica and 0.01 cores to the cluster.
+
+#### Murrow Grid on a live cluster
+
+One run of `fleetgrad fleet scenarios/murrow.toml --workers 8`: 6 fleet hours at 20 times real time, with every gradient really
+computed and the scenario's mixed faults. Three replicas and the agents shared a busy 32-core machine.
+
+| Versions | Final return | Thermostat | Bytes per online hour | Most in any hour | Violations |
+|---|---|---|---|---|---|
+| 718 in 720 rounds | -2.76 | -4.30 | 13,400 | 32,300 | 0 |
+
+#### Simulate
+
+All 6 hours of `scenarios/murrow.toml` take 214 s (206 to 242) and 1.4 core-hours, start-up included, with every gradient really
+computed. A round takes 0.30 s and has about 120 gradients of 2 GFLOP each, whose matrix products alone need 0.14 s of
+30 cores. Almost half of them start a round early and overlap with the learning step.
+
+The goal has no margin on this machine: the slowest run was the one whose cores the host delayed most. The first hour is the
+slowest, since it has the start-up, more gradients and longer steps.
