@@ -37,7 +37,8 @@ The second run was on `f96579d`, with the fix below. Later commits changed the d
 
 | Schedule and fleet | Requests | Violations | Result |
 |---|---|---|---|
-| `disks`, `upgrade` | | Not checked | The schedule ran, but the histories were not retrieved |
+| `disks` | 308,684 | 0 | 129 versions. The peers exposed the hidden old disk |
+| `upgrade` | 196,612 | 2,486 in `fleetgrad check` | 162 versions. `checker.py` finds none without the 1,742 `MALFORMED` outcomes from before the last 0.4.0 replica stopped |
 | `learning`, honest, 2 hours | 204,889 | 0 | Return -2.670 |
 | `learning`, 20% `negated_reward`, 2 hours | 197,104 | 0 | Return -2.700: 0.981 of the gain over the thermostat, 0.90 over version 0 |
 | `learning`, 70% `huge_noise`, 1.5 hours | 120,820 | 0 | 165 of 177 rounds paused as `too_few_passed`, and no noise was applied |
