@@ -10,7 +10,6 @@ from scipy.linalg.lapack import strtri
 from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, IntArray, process_row_chunks
 
 _MIN_RIDGE = 1e-12
-RAD = 0.1
 _PANEL_WIDTH = 192
 _MIN_RIDGE_TRACE = 4.0
 """The trace of the part of the ridge that does not depend on the Fisher matrix."""
