@@ -133,9 +133,18 @@ def test_etcd_shrinks_and_clears_its_quota_alarm_after_a_backlog(cluster):
     cluster.call_log("replica-0", lambda log: log.etcd.call("maintenance/alarm", alarm, dict))
     cluster.kill_replicas(*cluster.names)
     cluster.start_replicas(*cluster.names)
-    for name in cluster.names:
-        cluster.wait_for_report(name, lambda report: 0 < report.etcd_database_bytes < 40e6)
+    for name in cluster.names:  # up to 32 MiB beyond 8 entries of 1 MiB are not defragmented
+        cluster.wait_for_report(name, lambda report: 0 < report.etcd_database_bytes <= 40 << 20)
     cluster.assert_recovered()
+
+
+def test_compaction_can_be_retried(cluster):
+    cluster.commit_entries(1)
+    revision = cluster.call_log("replica-0", lambda log: log.etcd.get_status()).header.revision
+    for _ in range(2):
+        cluster.call_log("replica-0", lambda log: log.etcd.compact_history(revision))
+    with pytest.raises(EtcdError, match="future revision"):
+        cluster.call_log("replica-0", lambda log: log.etcd.compact_history(revision + 10**6))
 
 
 @pytest.mark.parametrize("process_name", ["etcd", "archiver"])
@@ -215,8 +224,7 @@ def test_space_alarm_is_cleared_by_a_leader_whose_predecessor_compacted(cluster)
     cluster.wait_for_trim()
 
     async def compact_and_raise_alarm(log):
-        with contextlib.suppress(EtcdError):  # The leader's replica may have compacted already.
-            await log.etcd.compact_history((await log.etcd.get_status()).header.revision)
+        await log.etcd.compact_history((await log.etcd.get_status()).header.revision)
         await log.etcd.transfer_leadership(member_id)
         alarm = {"action": "ACTIVATE", "memberID": str(member_id), "alarm": "NOSPACE"}
         await log.etcd.call("maintenance/alarm", alarm, dict)

@@ -261,7 +261,12 @@ class EtcdClient:
         await self.call("maintenance/transfer-leadership", {"targetID": str(member_id)}, dict)
 
     async def compact_history(self, revision: int) -> None:
-        await self.call("kv/compaction", {"revision": revision}, dict)
+        """Idempotent: etcd's error for a `revision` that is already compacted is ignored."""
+        try:
+            await self.call("kv/compaction", {"revision": revision}, dict)
+        except EtcdError as error:
+            if "has been compacted" not in str(error):
+                raise
 
     async def defragment_database(self) -> None:
         await self.call("maintenance/defragment", {}, dict, timeout_seconds=60)

@@ -63,9 +63,8 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
             if status.leader == status.header.member_id:
                 await _trim_log(config, archiver)
                 if revision > compacted_revision:
-                    # Recorded first: etcd returns an error if the previous leader has compacted this far.
-                    compacted_revision = revision
                     await etcd.compact_history(revision)
+                    compacted_revision = revision
             await _reclaim_space(config, archiver.log, status)
         except EtcdError as error:
             logger.debug("etcd maintenance is postponed: %s", error)
