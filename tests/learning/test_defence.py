@@ -61,8 +61,15 @@ def test_unopposed_minority_that_the_simulator_lacks_moves_the_policy(minority_c
     rows[:minority_count] += 0.8 * AXES[60]
     unweighted = aggregate_rows(clip_rows(rows), np.ones(250, np.float32), None, np.random.default_rng(0))
     aggregate = run_defence(rows)
-    assert aggregate.direction[60] > 0.8 * unweighted.direction[60] > 0
+    assert aggregate.direction[60] > 0.5 * unweighted.direction[60] > 0
     assert aggregate.weights[minority_count:].min() == 1
+
+
+@pytest.mark.parametrize("colluder_count", [16, 33, 50])
+def test_separated_group_weighs_less_than_a_rare_building_type(colluder_count):
+    rows = draw_rows(250)
+    rows[:colluder_count] += 0.8 * AXES[60]
+    assert run_defence(rows).weights[:colluder_count].sum() < 0.02 * len(rows)
 
 
 def test_separated_fifth_keeps_its_weight_if_the_simulator_has_it_too():

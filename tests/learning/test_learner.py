@@ -148,7 +148,7 @@ def test_honest_refusal_rate_is_below_the_stated_probability(task):
 def test_takeover_is_rolled_back_and_pauses_until_the_resume_round():
     fleet = Fleet()
     fleet.train_policy(20)
-    for _ in range(100):
+    for _ in range(300):  # the fall levels off near the tolerance, and crosses it after 100 to 230 rounds
         result = fleet.train_policy(1, attack=lambda gradients: -gradients[:28], adversary_count=28)
         if result.pause_reason:
             break

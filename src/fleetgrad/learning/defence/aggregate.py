@@ -63,6 +63,7 @@ def aggregate_rows(
             is_member = (scores > coalition.threshold) & (scales > 0)
             simulator_scores = (evidence.simulator_rows - center) @ coalition.test
             weight = coalition.compute_weight(
+                float(is_member[indexes].mean()),
                 float(np.mean(simulator_scores > coalition.threshold)),
                 _compute_support(rows, scales, is_member),
             )

@@ -12,7 +12,8 @@ COALITION_FRACTIONS = (0.2, 0.1, 0.05)
 _MIN_GAP = 0.18
 """Plus one over the square root of the row count. A perfectly separated group has a gap of one."""
 _GAP_EXPONENT = 12
-_UNOPPOSED_SHARE = 0.06
+_UNOPPOSED_SHARE = 0.015
+"""Adversaries can claim this share too, and with it outvote any smaller group that the simulator lacks."""
 _MAX_OPPOSITION = 0.06
 _START_AXIS_COUNT = 16
 _ITERATIONS = 8
@@ -26,17 +27,16 @@ class Coalition(NamedTuple):
     scores: FloatArray
     """Those products for the rows that `test` was fitted to, each without its own part of `test`."""
     gap_ratio: float
-    fraction: float
 
-    def compute_weight(self, simulator_fraction: float, support: float) -> float:
-        """Return the weight of each member.
+    def compute_weight(self, fraction: float, simulator_fraction: float, support: float) -> float:
+        """Return the weight of each member, of a group that has `fraction` of the rows.
 
         Honest agents that the policy hurts also form such a group. So it keeps the share of the simulator's
         members that resemble it, `simulator_fraction`. In case the simulator lacks them, it keeps a further
         share that falls to zero as the other rows oppose it. `support` is their mean along the group's mean.
         """
         share = simulator_fraction + _UNOPPOSED_SHARE * min(max(1 + support / _MAX_OPPOSITION, 0), 1)
-        return min(self.gap_ratio**-_GAP_EXPONENT + share / self.fraction, 1)
+        return min(self.gap_ratio**-_GAP_EXPONENT + share / fraction, 1)
 
 
 def find_coalitions(covariance: Covariance, start_scores: FloatArray) -> list[Coalition]:
@@ -62,5 +62,5 @@ def find_coalitions(covariance: Covariance, start_scores: FloatArray) -> list[Co
         gap_ratio = (upper - lower) / (_MIN_GAP + len(starts) ** -0.5)
         if gap_ratio > 1:
             test = covariance.regress_labels(labels[:, best])
-            coalitions.append(Coalition(test, (lower + upper) / 2, scores[:, best], gap_ratio, fraction))
+            coalitions.append(Coalition(test, (lower + upper) / 2, scores[:, best], gap_ratio))
     return coalitions
