@@ -191,6 +191,25 @@ Threads now scale and center the covariance sample, with bit-identical results. 
 1.03 and 1.12 s, since a coalition causes a second Gram matrix. The second run skipped the untimed CAF reference.
 Two runs of `bench simulate` reached a timeout after about 300 s, with about 5 cores busy. The serial learning step is the suspect; it was not profiled.
 
+### The final learning step
+
+Three alternating runs without warm-up. The aggregate ran with its untimed CAF reference stubbed out, which also disables the check against CAF's error.
+Each commit simulated the first hour of its own `murrow.toml`: 4 episodes per gradient in `56ce52c`, 64 in `47e2900`.
+
+| | `56ce52c` | `47e2900` |
+|---|---|---|
+| Aggregate, slowest attack | 1.13, 0.97, 0.97 s | 0.89, 0.99, 0.88 s |
+| Worst error; memory ratio | 2.47; 1.13 | 2.80; 1.02 |
+| Simulate | 74.9, 75.0, 77.7 s | 45.3, 52.1, 46.0 s |
+| `cpu_seconds` | 383, 384, 393 | 980, 1,006, 978 |
+| `serial_cpu_seconds` | 70, 70, 73 | 29, 30, 29 |
+| Gradients; final return | 32,600; -2.72 | 15,500; -2.86 |
+
+The aggregate's ranges overlap. The simulator misses its goal: the main thread is busy for 94% of the run, with twice as many gradients. It was not profiled.
+
+`bench round --rounds 12 --round-seconds 2` had a p99 of 0.66 and 0.51 s and committed 12 of 12 versions. The third run reached the series' timeout
+after 48 s; the others took 48 and 52 s. In alternation, `33c7887` had 0.76, 1.06 and 1.06 s, with its own nonzero-mean load.
+
 ### Figures moved from the manual
 
 These are of release 0.4.0 with the earlier load, unless they name another. Round p99 was 0.62 s (`33c7887`: 0.77 s), ingest 11,600 a second
