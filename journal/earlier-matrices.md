@@ -1,7 +1,7 @@
 # The attack matrices of releases 0.2.0 and 0.3.0
 
-A whole matrix takes about 80 core-hours a seed, so each release reran only a part. [The results](../docs/results.md) have
-the latest seed and the method. These are the earlier ones. Figures are from release 0.3.0 and seed 8201, and a second value
+A whole matrix takes about 80 core-hours a seed, so each release reran only a part. [The matrix of 0.4.0](matrix-0.4.0.md) has
+the next seed and the method. These are the earlier ones. Figures are from release 0.3.0 and seed 8201, and a second value
 from seed 8202. Where 0.2.0 is named, a range is the mean, minimum and maximum over seeds 7101 to 7103, and a single value is from seed 7101.
 
 Both releases have the same filters and thresholds. With 0.2.0, 135 of 138 runs kept 0.95; with 0.3.0, all 49. Of five further

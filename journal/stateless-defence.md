@@ -129,6 +129,48 @@ gained up to 0.07 on `battery`, and was dropped because the simulator would then
 A list of group sizes is not a cure: a group under 3.5% still passes, and costs about 0.07 of the gain on the small network. The deeper weakness is that a row which evades the push tests counts twice as
 much as the mean honest row. Tests that adversaries cannot compute, from a secret seed, are the next thing to try.
 
+## 7. Ablations and constants
+
+`experiments/defence_variants.py` at commit 91b5826, one hour and one seed. An honest run has 1.59 to 1.60 with every aggregate.
+
+| Aggregate | `decoys` | `subgroup_small` | `ipm_noisy` | `harm_largest_group` |
+|---|---|---|---|---|
+| **Default** | 1.55 | 1.54 | 1.55 | 1.52 |
+| No push weights | 1.55 | 1.55 | 1.58 | 1.49 |
+| No coalition weights | 1.46 | 1.41 | 1.55 | 1.51 |
+| Neither | 1.42 | 1.43 | 1.58 | 1.43 |
+| Pessimistic mean | 1.42 | 1.47 | 1.58 | 1.44 |
+| Regret bound | 1.45 | 1.46 | 1.58 | 1.50 |
+
+We halved and doubled 11 constants of the weights, under the first three attacks. Nine changed no result by more than 0.02. Two matter when doubled:
+`_MIN_GAP` takes `decoys` to 1.46, and `_MAX_OPPOSITION` takes `subgroup_small` to 1.49. The constants of the learner's check were not varied.
+
+**Wrong conclusion:** `_UNOPPOSED_SHARE` was among the nine. Section 8 shows that it decides an attack which this test lacked.
+
+## 8. The second full-size matrix: adversaries claim the unopposed share
+
+The design of section 6 (commit 49a1e87) ran on seeds 9201 to 9210. `identical` now kept 0.99, but `subgroup_minority` fell from 0.89 to between 0.41 and 0.46, and to -7.0 on `year.toml`.
+`group_reversal` kept 0.63 on one seed, and `subgroup_small` 0.61. Once more, the attack that broke a change was not in the set that we had tuned the change on.
+
+The search did find the subgroup. But only 2.5% of the fleet opposed it, so it kept most of the unopposed share of 6%, and with that it outvoted them. The share was also divided by
+the search's nominal group size and not by the group's own, which gave 13% of the rows up to 7.8%. That is corrected in every row below. Runs took 1 hour, and 45 minutes on `year`.
+
+| Share; opposition limit | `year`, `subgroup_minority` | `murrow`, the same | `valve`, honest | `valve`, `mixed` | `inventory`, `ipm_noisy` |
+|---|---|---|---|---|---|
+| 6%; 0.06 | -1.89 | 1.51 | 6.99 | 6.94 | 13.5 |
+| 6%; 0.02 | 0.75 | 1.55 | 6.99 | 3.22 | 13.2 |
+| 6%; 0.01 | 1.47 | 1.56 | 6.93 | 3.19 | 13.3 |
+| 4%; 0.015 | 1.41 | 1.56 | 6.95 | 3.06 | 13.1 |
+| 3%; 0.06 | 0.45 | 1.54 | 7.00 | 6.64 | 12.9 |
+| 3%; 0.02 | 1.36 | 1.57 | 6.99 | 3.22 | 12.8 |
+| 2%; 0.03 | 1.43 | 1.56 | 7.00 | 3.06 | 12.9 |
+| **1.5%; 0.06** | 1.34 | 1.56 | 7.00 | 6.90 | 12.8 |
+| 1%; 0.03 | 1.49 | 1.57 | 6.92 | 3.24 | 13.3 |
+| None | 1.53 | 1.58 | 5.99 | 2.91 | 12.9 |
+
+The share must be below the rarest type's, and above zero. The price is that an honest minority which the simulator lacks moves the policy at 0.6 of the unweighted speed; its unit test now requires 0.5, not 0.8.
+No setting helped `valve` under `ipm_noisy` (2.8 to 3.1), and none kept the worst type of `year` above its thermostat. So this is a smaller leak, not a cure.
+
 ## Tried and dropped
 
 | Idea | Result |
