@@ -173,37 +173,36 @@ No setting helped `valve` under `ipm_noisy` (2.8 to 3.1), and none kept the wors
 
 ## 9. The released weights at full size
 
-The lowest retained gain, with the number of seeds, before and after section 8's change. The earlier matrix has 239 attacked runs and the later one 66.
+The lowest retained gain, with the number of seeds, before and after section 8's change. The earlier matrix has 239 attacked runs and the later one 79.
 
 | Attack | 49a1e87 | 6a73e9a |
 |---|---|---|
-| `subgroup_minority` | 0.409 (10) | Not finished |
-| `subgroup_small` | 0.611 (3) | Not finished |
-| `group_reversal` | 0.632 (3) | Not finished |
-| `feigned_harm` | 0.925 (3) | Not finished |
+| `subgroup_minority` | 0.409 (10) | 0.943 (3) |
+| `subgroup_small` | 0.611 (3) | 0.965 (2) |
+| `group_reversal` | 0.632 (3) | 0.938 (3) |
+| `feigned_harm` | 0.925 (3) | 0.992 (1) |
 | `harm_largest_group` | 0.938 (10) | 0.939 (3) |
 | `harm_rarest_group` | 0.940 (10) | 0.978 (3) |
 | `adaptive_small` | 0.953 (3) | Not finished |
 | `drift_cancelling` | 0.954 (10) | 0.967 (3) |
 | `pinned` | 0.956 (3) | 0.962 (3) |
 | `drift_small` | 0.958 (3) | 0.971 (1) |
-| `subgroup` | 0.958 (3) | Not finished |
+| `subgroup` | 0.958 (3) | 0.977 (1) |
 | `adaptive_decoys` | 0.960 (3) | Not finished |
 | `adaptive` | 0.960 (3) | Not finished |
 | `variance_mimicry` | 0.962 (3) | 0.967 (1) |
-| `drift_minority` | 0.963 (3) | 0.987 (2) |
+| `drift_minority` | 0.963 (3) | 0.987 (3) |
 | `compensation` | 0.970 (3) | 0.975 (1) |
 | `misdirection` | 0.971 (3) | 0.965 (1) |
-| `misdirection_in_turns` | 0.972 (3) | Not finished |
+| `misdirection_in_turns` | 0.972 (3) | 0.967 (1) |
 | `ipm_noisy` | 0.975 (10) | 0.972 (3) |
 | `decoys` | 0.975 (3) | 0.982 (1) |
 | `subgroup_cancelling` | 0.985 (3) | Not finished |
-| `sleeper` | 0.993 (3) | Not finished |
 | `random_noise` | 0.995 (3) | Not finished |
 | `flood` | 0.996 (3) | Not finished |
 
 On `year.toml`, before: `subgroup_minority` -7.00, `drift_cancelling` 0.44, `ipm_noisy` 0.62, `harm_rarest_group` 0.70, `harm_largest_group` 0.93, `stuck_sensor` 0.95, `mixed` 0.95.
-After: `subgroup_minority` -3.17, `ipm_noisy` 0.71, `mixed` 0.91, `harm_rarest_group` 0.92, `harm_largest_group` 0.92.
+After: `subgroup_minority` -3.17, `drift_cancelling` 0.53, `ipm_noisy` 0.71, `mixed` 0.91, `harm_rarest_group` 0.92, `harm_largest_group` 0.92.
 
 **Wrong guess:** that 45 minutes on a small network predict `year.toml`. They gave a gain of 1.34, and the full run gave -6.3. The next things to try are a simulator that draws
 its members from a much wider range than the fleet's, and an alarm that counts the controllers whose own check refuses a version.
