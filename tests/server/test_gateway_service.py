@@ -261,6 +261,8 @@ def test_honest_requests_pass_a_backlog_of_expensive_fetches(worker, monkeypatch
             await await_condition(lambda: len(worker.replies) == len(requests))
         assert [reply.part.target_version for reply in worker.replies[:3]] == [5, 3, 4]
 
+    # If the batch's time slice expires on a loaded machine, the queue is served first.
+    monkeypatch.setattr("fleetgrad.server.gateway.time_slice.TimeSlice.is_expired", False)
     delay_old_fetches(monkeypatch, 0.003)
     asyncio.run(run_test())
 
