@@ -173,7 +173,7 @@ No setting helped `valve` under `ipm_noisy` (2.8 to 3.1), and none kept the wors
 
 ## 9. The released weights at full size
 
-The lowest retained gain, with the number of seeds, before and after section 8's change. The earlier matrix has 239 attacked runs and the later one 79.
+The lowest retained gain, with the number of seeds, before and after section 8's change. The earlier matrix has 239 attacked runs and the later one 80.
 
 | Attack | 49a1e87 | 6a73e9a |
 |---|---|---|
@@ -197,7 +197,6 @@ The lowest retained gain, with the number of seeds, before and after section 8's
 | `misdirection_in_turns` | 0.972 (3) | 0.967 (1) |
 | `ipm_noisy` | 0.975 (10) | 0.972 (3) |
 | `decoys` | 0.975 (3) | 0.982 (1) |
-| `subgroup_cancelling` | 0.985 (3) | Not finished |
 | `random_noise` | 0.995 (3) | Not finished |
 | `flood` | 0.996 (3) | Not finished |
 
