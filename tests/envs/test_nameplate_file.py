@@ -1,0 +1,45 @@
+import pytest
+
+from fleetgrad.envs.buildings.nameplate_file import read_nameplates
+from fleetgrad.errors import InputError
+
+HEADER = (
+    "Name;Preferred Temperature;comfort_priority;floor_area;cooling_capacity;estimated_heat_loss;"
+    "estimated_capacitance"
+)
+ROW = "\nunit-1;23,5;1;150;7;0,25;12"
+
+
+@pytest.fixture
+def read_text(tmp_path):
+    def read(text):
+        (tmp_path / "nameplates.csv").write_text(text)
+        return read_nameplates(tmp_path / "nameplates.csv")
+
+    return read
+
+
+def test_each_row_is_one_element_and_heating_is_optional(read_text):
+    nameplate = read_text(HEADER + ROW + "\nunit-2;24;2;80;3,5;0,1;9")
+    assert nameplate.preferred_temperature.tolist() == [23.5, 24]
+    assert nameplate.estimated_heat_loss.tolist() == [0.25, 0.1]
+    assert (nameplate.heating_capacity, nameplate.backup_capacity) == (None, None)
+    nameplate = read_text(f"{HEADER};heating_capacity{ROW};8")
+    assert (nameplate.heating_capacity.tolist(), nameplate.backup_capacity.tolist()) == ([8], [0])
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (HEADER, "no rows"),
+        (HEADER.replace("floor_area", "area") + ROW, "no header with the columns.*floor_area"),
+        (HEADER + ROW + ROW.replace("23,5", "74"), "line 3, preferred_temperature='74': expected 10 to 35"),
+        (HEADER + ROW.replace(";7;", ";;"), "line 2, cooling_capacity='': expected a finite number"),
+        (f"{HEADER};backup_capacity{ROW};8", "needs a column heating_capacity"),
+        (f"{HEADER};Heating capacity (Btu/h){ROW};24000", "rename the column heating_capacity_btu_h"),
+    ],
+    ids=range(6),
+)
+def test_invalid_file_names_the_cause(read_text, text, message):
+    with pytest.raises(InputError, match=message):
+        read_text(text)
