@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.coordinator import commit
-from fleetgrad.coordinator.entries import ChainError, Rollback
+from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
+from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
@@ -96,7 +97,7 @@ def test_step_that_makes_an_invalid_entry_pauses_the_round(coordinator, changes)
     assert (coordinator.state.version, coordinator.state.round_index) == (5, 6)
 
 
-@pytest.mark.parametrize("append_count_before_failover", [0, 1, 2])
+@pytest.mark.parametrize("append_count_before_failover", [0, 1, 2, 3])
 def test_automatic_rollback_commits_once_and_pauses_its_round(coordinator, append_count_before_failover):
     archive = coordinator.archive
     learner = ModifiedLearner(rollback_version=2, pause_reason="return_fell: 3", optimizer_state=b"cooldown")
@@ -112,5 +113,41 @@ def test_automatic_rollback_commits_once_and_pauses_its_round(coordinator, appen
     assert [body.reason for body in list_rollbacks(archive)] == ["automatic: return_fell: 3"]
     assert (state.version, state.round_index, state.optimizer_state) == (6, 6, b"cooldown")
     assert state.policy_digest == archive.get_coefficients(2).digest
-    assert state.pause_reason
+    assert state.pause_reason == "automatic_rollback: until round 25, after return_fell: 3"
     assert learner.last_context.round_index == 5
+
+
+def count_paused_rounds(coordinator, max_count):
+    for count in range(max_count):
+        for gateway in coordinator.gateways:
+            gateway.follow_log(coordinator.now)
+        coordinator.now += coordinator.state.config.round_seconds
+        for client in coordinator.clients:
+            client.submit(client.create_submission())
+        if commit_round(coordinator, coordinator.learner).step:
+            return count
+    return max_count
+
+
+@pytest.mark.parametrize(("requires_operator", "expected_count"), [(False, 19), (True, 50)])
+def test_pause_after_an_automatic_rollback_lasts_as_asked(coordinator, requires_operator, expected_count):
+    learner = ModifiedLearner(rollback_version=2, pause_reason="fell", requires_operator=requires_operator)
+    assert commit_round(coordinator, learner).step is None
+    assert count_paused_rounds(coordinator, 50) == expected_count
+    assert ("`fleetgrad training resume`" in get_pause_reason(coordinator.state)) == requires_operator
+
+
+@pytest.mark.parametrize("requires_operator", [False, True])
+def test_operator_ends_the_pause_after_an_automatic_rollback(coordinator, requires_operator):
+    learner = ModifiedLearner(rollback_version=2, pause_reason="fell", requires_operator=requires_operator)
+    commit_round(coordinator, learner)
+    coordinator.commit(OperatorPause(""))
+    assert get_pause_reason(coordinator.state) == ""
+    assert count_paused_rounds(coordinator, 1) == 0
+
+
+def test_operator_pause_outlasts_the_automatic_one(coordinator):
+    commit_round(coordinator, ModifiedLearner(rollback_version=2, pause_reason="fell"))
+    coordinator.commit(OperatorPause("audit"))
+    assert count_paused_rounds(coordinator, 30) == 30
+    assert get_pause_reason(coordinator.state) == "operator: audit"

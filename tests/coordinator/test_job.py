@@ -1,5 +1,6 @@
 import shutil
 from datetime import date
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -12,10 +13,13 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.job import Job, read_job
 from fleetgrad.coordinator.job_inputs import EnvironmentMismatchError, capture_job_update, load_job
+from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry, get_pause_reason
+from fleetgrad.coordinator.state import create_entry
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import find_probe_difference, run_probe
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.interface import StepResult
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.job_upload import upload_job
 from fleetgrad.server.admin.log_queries import answer_log_query
@@ -109,6 +113,18 @@ def test_reward_and_exploration_change_the_device_settings_but_not_the_fingerpri
     assert load_committed_job(archive).basis.spec.action_std == 0.25
     update_job(archive, JOB)
     assert (archive.state.version, archive.state.requires_device_settings) == (2, False)
+
+
+def test_update_keeps_the_optimizer_state_and_the_pause_of_an_automatic_rollback():
+    archive = create_archive(JOB)
+    result = StepResult(np.ones(0), np.ones(0), b"best", "fell", rollback_version=0, requires_operator=True)
+    for create_body in (partial(create_automatic_pause, result=result), create_planned_entry):
+        archive.append_entries([create_entry(archive.state, create_body(archive), 0.0)])
+    update_job(archive, replace(JOB, policy=replace(JOB.policy, action_std=0.25)))
+    assert (archive.state.version, archive.state.optimizer_state) == (2, b"best")
+    assert (
+        get_pause_reason(archive.state) == "automatic_rollback: until `fleetgrad training resume`, after fell"
+    )
 
 
 def test_new_default_exploration_of_a_task_does_not_change_the_job(monkeypatch):

@@ -174,7 +174,7 @@ def test_automatic_rollback_survives_an_enrolment_and_an_ambiguous_append(replic
     )
     replica.interrupt_append(Enrolment([Client(replica.coordinator, "new").device]))
     replica.log.ambiguous_append_count = 3
-    assert replica.close_rounds()[0].pause_reason == "return_fell"
+    assert replica.close_rounds()[0].pause_reason == "automatic_rollback: until round 20, after return_fell"
     assert (replica.coordinator.state.version, replica.coordinator.archive.find_rollback_version()) == (1, 1)
 
 

@@ -94,8 +94,8 @@ def test_fleet_trains_on_after_an_automatic_rollback_which_the_report_counts(mon
     monkeypatch.setattr(
         "fleetgrad.simulation.virtual.create_learner", lambda *_: Mock(compute_step=compute_step)
     )
-    report = simulate("hours=0.2", "fleet.attack=none", "learning.episodes_per_gradient=2")
-    assert (report.rollback_count, report.paused_rounds["fell"]) == (1, 1)
+    report = simulate("hours=0.37", "fleet.attack=none", "learning.episodes_per_gradient=2")
+    assert (report.rollback_count, report.paused_rounds["automatic_rollback"]) == (1, 20)
     assert report.curve[-1].version > 6
 
 

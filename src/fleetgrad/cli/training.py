@@ -35,7 +35,7 @@ def pause_training(
 
 @application.command("resume")
 def resume_training(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
-    """End an operator's pause."""
+    """End an operator's pause, or the pause after an automatic rollback."""
     result = AdminClient(directory).resume_training()
     print_result({"is_paused": False, "version": result.version, "entry_index": result.head_index}, as_json)
 

@@ -13,15 +13,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import ChainError, Enrolment, Rollback, Round
+from fleetgrad.coordinator.entries import ChainError, Enrolment, EntryBody, Round
+from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rounds import RoundResult, compute_round
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
-
-AUTOMATIC_ROLLBACK_PREFIX = "automatic: "
 
 
 class PullCandidates(NamedTuple):
@@ -101,6 +99,9 @@ def commit_round(committed: CommittedState, learner: Learner) -> RoundCommit:
     """End with the committed round, or with None if this attempt is obsolete or the round stays open."""
     pulled = committed.state
     candidates: list[Candidate] = yield PullCandidates(pulled)
+    while planned_body := create_planned_entry(committed):
+        if not (yield from _append_body(committed, committed.state.head_index, planned_body)):
+            return None
     if not _has_same_candidates(pulled, committed.state):
         return None
     parent, result = committed.state, compute_round(committed, learner, candidates)
@@ -134,29 +135,17 @@ def _has_same_candidates(pulled: State, state: State) -> bool:
 
 
 def _append_result(committed: CommittedState, parent_index: int, result: RoundResult) -> RoundCommit:
-    """A rollback precedes its paused round, and is complete by itself.
-
-    A learner that takes over before it computes the same step. One that takes over after it finds every
-    candidate stale, and so pauses the round too.
-    """
-    if rollback := _create_automatic_rollback(committed, result.step_result):
-        parent_index = yield from _append_body(committed, parent_index, rollback)
-    if parent_index and (yield from _append_body(committed, parent_index, result.body)):
-        return result.body
-    return None
+    """An automatic rollback precedes its paused round. It is certain once its pause is appended."""
+    body = result.body
+    if pause := result.step_result and create_automatic_pause(committed, result.step_result):
+        body = replace(body, pause_reason=pause.reason)
+        parent_index = yield from _append_body(committed, parent_index, pause)
+        rollback = create_planned_entry(committed) if parent_index else None
+        parent_index = (yield from _append_body(committed, parent_index, rollback)) if rollback else 0
+    return body if parent_index and (yield from _append_body(committed, parent_index, body)) else None
 
 
-def _create_automatic_rollback(committed: CommittedState, result: StepResult | None) -> Rollback | None:
-    if result is None or result.rollback_version is None:
-        return None
-    if not committed.has_version(result.rollback_version):
-        raise ChainError(f"rollback_version={result.rollback_version} does not exist")
-    reason = AUTOMATIC_ROLLBACK_PREFIX + result.pause_reason
-    rollback = create_rollback(committed, result.rollback_version, reason)
-    return replace(rollback, step=replace(rollback.step, optimizer_state=result.optimizer_state))
-
-
-def _append_body(committed: CommittedState, parent_index: int, body: Round | Rollback) -> _Machine[int]:
+def _append_body(committed: CommittedState, parent_index: int, body: EntryBody) -> _Machine[int]:
     """Append `body` after `parent_index`, or after later entries that cannot have changed it.
 
     End with its index, or with 0 if it is obsolete.

@@ -28,6 +28,9 @@ class CommittedState(Protocol):
 
     def iterate_entries(self, first_index: int, last_index: int) -> Iterator[Entry]: ...
 
+    def iterate_admin_entries(self) -> Iterator[Entry]:
+        """Yield the entries that are not rounds, newest first."""
+
     def iterate_rounds(self, first_round: int) -> Iterator[Round]: ...
 
     def has_version(self, version: int) -> bool: ...

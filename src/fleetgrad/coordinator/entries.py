@@ -137,9 +137,19 @@ class Quarantine(_Record, frozen=True, tag="quarantine"):
     reason: str = ""
 
 
+class RollbackPlan(_Record, frozen=True):
+    source_version: int
+    optimizer_state: bytes
+    reason: str
+    resume_round: int | None
+    """The first round after the pause, or None if only an operator ends it."""
+
+
 class OperatorPause(_Record, frozen=True, tag="pause"):
     reason: str
     """Empty to resume."""
+    rollback_plan: RollbackPlan | None = None
+    """Set if the learner, and not an operator, pauses or resumes. See `coordinator.pauses`."""
 
 
 class Rollback(_Record, frozen=True, tag="rollback"):

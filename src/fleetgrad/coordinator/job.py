@@ -170,7 +170,7 @@ def create_job_update(
     keeps_gradients = is_migration or (
         current.inputs is not None and all(c.startswith(_GRADIENT_NEUTRAL_PREFIXES) for c in changes)
     )
-    step = Step(state.version + 1, b"", state.policy_digest)  # the optimizer starts again
+    step = Step(state.version + 1, b"", state.policy_digest, state.optimizer_state)
     settings = create_device_settings(config, inputs.action_std)
     provisioned_settings = create_device_settings(read_job_entry(read_entry, 1).config, state.spec.action_std)
     return JobUpdate(

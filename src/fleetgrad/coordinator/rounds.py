@@ -15,6 +15,7 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
 from fleetgrad.coordinator.entries import Forecast, Round, Step
 from fleetgrad.coordinator.manifest import ManifestRecord, encode_manifest
+from fleetgrad.coordinator.pauses import get_lasting_pause_reason
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate
 from fleetgrad.coordinator.population import (
     advance_forecast,
@@ -202,9 +203,7 @@ def compute_round(
     # Slots that were this sparsely used stay closed: open ones would add more to 2f + 1 than to the rows.
     consumes_slots = selection.participation <= 2 * state.config.max_adversary_fraction
     step, result, diagnostics, shortage = None, None, {}, ""
-    if state.operator_pause_reason:
-        pause_reason = f"operator: {state.operator_pause_reason}"
-    else:
+    if not (pause_reason := get_lasting_pause_reason(state)):
         pause_reason = shortage = _find_shortage_before_filter(state, selection)
     if not pause_reason:
         batch = create_gradient_batch(state.spec, selection)

@@ -59,11 +59,16 @@ class StepResult:
     rows: FloatArray | None = None
     """The whitened gradients, refused ones included. Without them, the diagnosis uses the raw gradients."""
     rollback_version: int | None = None
-    """If set, the weights of this version are committed as a new version, with `optimizer_state`."""
+    """If set, the weights of this version are committed as a new version, with `optimizer_state`.
+    The coordinator then pauses for `coordinator.pauses.ROLLBACK_PAUSE_ROUNDS`, and computes no step."""
+    requires_operator: bool = False
+    """With `rollback_version`: the pause lasts until `fleetgrad training resume`."""
 
     def __post_init__(self) -> None:
         if self.rollback_version is not None and not self.pause_reason:
             raise ValueError(f"rollback_version={self.rollback_version} requires a pause_reason")
+        if self.requires_operator and self.rollback_version is None:
+            raise ValueError("requires_operator=True requires a rollback_version")
 
 
 class Learner(Protocol):

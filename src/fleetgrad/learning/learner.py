@@ -13,7 +13,6 @@ from fleetgrad.learning.defence.aggregate import Aggregate, Evidence, aggregate_
 from fleetgrad.learning.defence.concentration import RULE_NAME, compute_norm_scores
 from fleetgrad.learning.defence.monitor import (
     RECOVERY_VERSIONS,
-    ROLLBACK_PAUSE_ROUNDS,
     is_simulator_contradicted,
 )
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
@@ -70,9 +69,6 @@ class NaturalGradientLearner:
             ratios = scores / max(self._simulator.signal_ratio, 1)
             result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios, rows=rows)
             scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
-            if context.round_index < state.resume_round:
-                reason = f"simulator_fall: after the automatic rollback, round {state.resume_round} resumes"
-                return replace(result, pause_reason=reason)
             if (
                 reference.simulator_fall > 1
                 and context.parent_version >= state.safe_version + RECOVERY_VERSIONS
@@ -156,7 +152,5 @@ def _create_rollback(reference: Reference, context: StepContext, result: StepRes
             f"{reference.simulator_fall:.1f} times the tolerance below version {state.best_version}"
         ),
         rollback_version=state.safe_version,
-        optimizer_state=encode_optimizer_state(
-            state._replace(resume_round=context.round_index + ROLLBACK_PAUSE_ROUNDS)
-        ),
+        optimizer_state=encode_optimizer_state(state),
     )

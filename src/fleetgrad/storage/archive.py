@@ -110,6 +110,9 @@ class Archive:
     def iterate_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
         return map(decode_entry, self.entries.iterate_encoded_entries(first_index, last_index))
 
+    def iterate_admin_entries(self) -> Iterator[Entry]:
+        return self.entries.iterate_admin_entries()
+
     def iterate_rounds(self, first_round: int) -> Iterator[Round]:
         for round_index in range(first_round, self.state.round_index):
             body = self.entries.read_round_entry(round_index).body

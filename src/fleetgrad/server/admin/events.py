@@ -3,8 +3,8 @@
 from collections import Counter
 from itertools import takewhile
 
-from fleetgrad.coordinator.commit import AUTOMATIC_ROLLBACK_PREFIX
 from fleetgrad.coordinator.entries import Enrolment, Entry, Rollback
+from fleetgrad.coordinator.pauses import AUTOMATIC_ROLLBACK_PREFIX
 from fleetgrad.server.admin.documents import TrainingEvent
 from fleetgrad.server.admin.log_queries import describe_entry, is_audited
 from fleetgrad.storage.archive import Archive

@@ -159,8 +159,8 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
         case entries.Quarantine(agent_indexes=indexes, is_release=is_release, reason=reason):
             action = "release" if is_release else "quarantine"
             details = [_describe_agents(archive, indexes), reason]
-        case entries.OperatorPause(reason=reason):
-            action, details = "pause" if reason else "resume", [reason]
+        case entries.OperatorPause(reason=reason, rollback_plan=plan):
+            action, details = "pause" if reason else "resume", [reason or ("automatic" if plan else "")]
         case entries.Rollback(source_version=source_version, step=step, reason=reason):
             action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
         case entries.Reconfiguration(config=config):

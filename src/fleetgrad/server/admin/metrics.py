@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.admin.round_statistics import StatisticsSnapshot
-from fleetgrad.server.admin.status import get_pause_reason
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
 

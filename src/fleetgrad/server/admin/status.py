@@ -7,6 +7,7 @@ import time
 import aiohttp
 
 from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
+from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.device_queries import count_devices
@@ -28,13 +29,6 @@ def summarize_workers(workers: list[GatewayStatus | None]) -> str:
     if "" in reasons:
         return "serving" if len(reasons) == 1 else "degraded"
     return min(reasons)
-
-
-def get_pause_reason(state: State) -> str:
-    """An operator's pause or resumption shows at once, before a round records it."""
-    if state.operator_pause_reason:
-        return f"operator: {state.operator_pause_reason}"
-    return "" if state.pause_reason.startswith("operator:") else state.pause_reason
 
 
 class StatusCollector:

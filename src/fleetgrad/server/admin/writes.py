@@ -25,6 +25,7 @@ from fleetgrad.coordinator.entries import (
     encode_entry,
 )
 from fleetgrad.coordinator.job import create_job_update
+from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import change_rollout
 from fleetgrad.coordinator.validation import validate_entry
@@ -178,6 +179,8 @@ def _create_body(
             indexes = sorted(record.agent_index for record in get_devices(archive, request.names))
             return Quarantine(indexes, request.is_release, archive.state.quarantine_index, request.reason)
         case api.SetPause():
+            if request.reason.startswith(AUTOMATIC_PAUSE_PREFIX):
+                raise InputError(f"reason={request.reason!r} starts with a prefix that only the learner uses")
             return OperatorPause(request.reason)
         case api.RollBackPolicy():
             return create_rollback(archive, request.source_version, request.reason)

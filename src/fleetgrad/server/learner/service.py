@@ -111,7 +111,7 @@ class LearnerService:
             remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
             if remaining_seconds > 0:
                 is_affordable = worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
-                if (election.is_leader or is_affordable) and not follower.state.operator_pause_reason:
+                if election.is_leader or is_affordable:
                     worker.start_preparation(follower.state)
                 await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
             elif _may_commit(election):
