@@ -29,6 +29,7 @@ from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
 from fleetgrad.estimation.episode_source import ObservationField
+from fleetgrad.learning.block_advice import advise_smaller_blocks
 from fleetgrad.learning.factory import create_basis, create_learner, resolve_job
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import get_encoded_size
@@ -85,14 +86,15 @@ def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) ->
     return digests | ({"initial_weights": spec.initial_weights_digest} if spec.initial_weights_digest else {})
 
 
+def _count_gradient_bytes(spec: PolicySpec) -> int:
+    return get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
+
+
 def _check_submission_size(spec: PolicySpec) -> None:
-    gradient_bytes = get_encoded_size(spec) * min(spec.block_count, MAX_BLOCKS_PER_SUBMISSION)
-    if gradient_bytes > MAX_GRADIENT_BYTES_PER_SUBMISSION:
-        raise InputError(
-            f"a submission of {gradient_bytes} bytes exceeds the {MAX_GRADIENT_BYTES_PER_SUBMISSION} that "
-            f"fit a datagram; raise policy.block_count={spec.block_count} or lower "
-            f"policy.gradient_bits={spec.gradient_bits}"
-        )
+    limit = MAX_GRADIENT_BYTES_PER_SUBMISSION
+    if (size := _count_gradient_bytes(spec)) > limit:
+        advice = advise_smaller_blocks(spec, lambda candidate: _count_gradient_bytes(candidate) <= limit)
+        raise InputError(f"a submission of {size} bytes exceeds the {limit} that fit a datagram; {advice}")
 
 
 def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, basis: BlockBasis) -> LoadedJob:

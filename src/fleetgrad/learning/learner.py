@@ -9,6 +9,7 @@ from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.learning.block_advice import advise_smaller_blocks
 from fleetgrad.learning.defence.aggregate import Aggregate, Evidence, aggregate_rows, compute_unit_scales
 from fleetgrad.learning.defence.concentration import RULE_NAME, compute_norm_scores
 from fleetgrad.learning.defence.monitor import (
@@ -43,10 +44,8 @@ class NaturalGradientLearner:
         self, config: LearningConfig, basis: BlockBasis, task: Task, seed: int, *, is_defended: bool
     ) -> None:
         if basis.spec.block_size > MAX_BLOCK_SIZE:
-            raise InputError(
-                f"policy.block_count={basis.spec.block_count} gives blocks of {basis.spec.block_size} "
-                f"coefficients; algorithm={config.algorithm!r} supports at most {MAX_BLOCK_SIZE}"
-            )
+            advice = advise_smaller_blocks(basis.spec, lambda spec: spec.block_size <= MAX_BLOCK_SIZE)
+            raise InputError(f"block_size={basis.spec.block_size} exceeds {MAX_BLOCK_SIZE}; {advice}")
         self._config, self._seed, self._is_defended = config, seed, is_defended
         self._simulator = Simulator(config, basis, task)
         self._references: dict[tuple[object, ...], Reference] = {}
