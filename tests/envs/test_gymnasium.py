@@ -201,6 +201,19 @@ def test_large_bound_gives_the_scale_only_if_values_are_of_its_order():
             get_scaling(-bound, bound, 5e4)
 
 
+class CounterEnvironment(EchoEnvironment):
+    observation_space = gymnasium.spaces.Box(0, np.inf, (1,))
+
+    def step(self, action):
+        self.observation = self.observation + 0.25
+        return super().step(action)
+
+
+def test_observation_that_grows_late_in_the_episode_needs_a_scale():
+    with pytest.raises(InputError, match="observation 0 reaches 150"):
+        create_from_table(name=f"{__name__}:CounterEnvironment", horizon=600)
+
+
 def test_wrapper_with_running_statistics_is_refused():
     with pytest.raises(InputError, match="NormalizeObservation are not saved"):
         create_from_table(name="Normalized-v0", horizon=3)

@@ -29,7 +29,7 @@ Environment: TypeAlias = gymnasium.Env[Any, Any]
 _TUNING_ROW_COUNT = 16
 _TUNING_STEP_COUNT = 12_000
 """Bounds rows times horizon times action_size, so that the search does not delay a run's first result."""
-_SAMPLE_ROW_COUNT, _SAMPLE_STEP_COUNT = 4, 200
+_SAMPLE_ROW_COUNT = 4
 
 
 def _drain_environments(environments: dict[int, Environment], release: Callable[[Environment], None]) -> None:
@@ -181,12 +181,12 @@ class GymnasiumTask:
             for name, offset, scale in zip(self.observation_names, self._offsets, self._scales, strict=True)
         }
 
-    def _sample_observations(self) -> FloatArray:
+    def _sample_observations(self, step_count: int | None) -> FloatArray:
         """Return the raw observations of a few seeded episodes with random actions. Non-finite ones are 0."""
         indexes, rng = np.arange(_SAMPLE_ROW_COUNT), np.random.default_rng(0)
         episodes = self.start_episodes("fleet", indexes, indexes)
         samples = [episodes.raw_observations.copy()]
-        for _ in range(_SAMPLE_STEP_COUNT):
+        for _ in range(step_count or self.horizon):
             draws = rng.uniform(-1, 1, (len(indexes), self.action_size))
             _, finished = episodes.step(draws.argmax(axis=1) if self.action_kind == "discrete" else draws)
             samples.append(episodes.raw_observations.copy())

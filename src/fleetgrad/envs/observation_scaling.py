@@ -9,12 +9,13 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.errors import InputError
 
-Sampler = Callable[[], FloatArray]
-"""Returns the raw observations of seeded episodes, with shape (rows, observation_size)."""
+Sampler = Callable[[int | None], FloatArray]
+"""Returns raw observations, one per row, of this many steps of seeded episodes, or of all their steps."""
 
 _LARGEST_TRUSTED_BOUND = 1e6  # a larger bound, such as 1e8, often stands for "unbounded"
 _LARGEST_UNSCALED_VALUE = 100  # a larger input saturates the policy's first layer
 _MIN_USED_RANGE_FRACTION = 0.1
+_NARROWING_STEP_COUNT = 200
 _MIN_NARROWING, _MAX_NARROWING = 4, 16
 _MIN_NARROWED_SCALE = 0.5
 """Bounds that are already this small are kept, since a trained policy often reaches them."""
@@ -33,7 +34,7 @@ def choose_scaling(
     )  # halves cannot overflow
     is_bounded = (np.maximum(-low, high) < _LARGEST_TRUSTED_BOUND / 2) & (low < high)
     if sample_observations and not (config.observation_scale or is_bounded.all()):
-        samples = sample_observations()
+        samples = sample_observations(None)
         magnitudes = np.abs(samples - np.array(config.observation_offset or 0.0)).max(axis=0)
         is_large = ~is_bounded & (magnitudes > _LARGEST_UNSCALED_VALUE)
         is_bounded |= is_large & (np.ptp(samples, axis=0) / 2 > _MIN_USED_RANGE_FRACTION * (high - low))
@@ -56,8 +57,8 @@ def _narrow_scales(sample_observations: Sampler, offsets: FloatArray, scales: Fl
     Every process must find the same result, so the factor is a power of two, and is 1 for an
     environment that its seeds do not reproduce.
     """
-    samples = sample_observations()
-    if not np.array_equal(samples, sample_observations()):
+    samples = sample_observations(_NARROWING_STEP_COUNT)
+    if not np.array_equal(samples, sample_observations(_NARROWING_STEP_COUNT)):
         return scales
     magnitudes = np.sqrt(np.mean(np.square((samples - offsets) / scales), axis=0))
     is_loose = (magnitudes < 1 / _MIN_NARROWING) & (np.ptp(samples, axis=0) > 0)
