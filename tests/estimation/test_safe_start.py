@@ -27,6 +27,14 @@ def plan_too_few_hours(days):
     return np.zeros(23)
 
 
+def balance_pole(observations):
+    return observations[:, 2] + observations[:, 3] > 0
+
+
+def damp_pendulum(observations):
+    return -observations[:, 2:] / 8  # the angular velocity is at most 8
+
+
 def download_initial_policy(directory, *overrides):
     """Return the spec, the parameters that a new device installs, and the number of datagrams."""
     archive = Archive(directory / "archive.sqlite")
@@ -62,11 +70,37 @@ def test_version_0_imitates_a_schedule_by_import_path_and_may_have_several_parts
 
 
 @pytest.mark.parametrize(
+    ("name", "controller"), [("CartPole-v1", balance_pole), ("Pendulum-v1", damp_pendulum)]
+)
+def test_version_0_imitates_a_function_of_the_unscaled_observations_of_any_task(tmp_path, name, controller):
+    overrides = [
+        f"environment.name={name}",
+        "environment.horizon=200",
+        f"policy.initial_schedule={__name__}:{controller.__name__}",
+        "policy.hidden_sizes=[24]",
+    ]
+    spec, parameters, _ = download_initial_policy(tmp_path, *overrides)
+    task = create_task(load_scenario(None, overrides).environment)
+    indexes, expected = INDEXES[:20], 0
+    episodes = task.start_episodes("evaluation", indexes, indexes)
+    for _ in range(task.horizon):
+        expected += episodes.step(1 * controller(episodes.raw_observations))[0].mean()
+    actual, untrained = (
+        evaluate_returns(spec, values, task, indexes, indexes).mean()
+        for values in (parameters, BlockBasis(spec).initial_parameters)
+    )
+    assert abs(actual - expected) < 0.05 * abs(untrained - expected)
+
+
+@pytest.mark.parametrize(
     ("overrides", "message"),
     [
         (["policy.initial_schedule=missing:plan"], "cannot import 'missing:plan'"),
         ([f"policy.initial_schedule={__name__}:plan_too_few_hours"], r"shape \(23,\)"),
-        (["policy.initial_schedule=a:b", "environment.name=CartPole-v1"], "only to the building task"),
+        (
+            [f"policy.initial_schedule={__name__}:plan_too_few_hours", "environment.name=CartPole-v1"],
+            "indexes below 2",
+        ),
         (["policy.initial_schedule=a:b", "policy.initial_weights=file"], "conflicts with initial_weights"),
     ],
 )

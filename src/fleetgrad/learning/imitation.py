@@ -4,7 +4,9 @@ They are computed once and committed, so every machine has the same version 0. T
 coefficients as fit one datagram.
 """
 
-from typing import cast
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve
@@ -14,6 +16,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.config.files import import_object
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.baselines import (
@@ -36,17 +39,28 @@ _QUADRATIC_ERROR = 0.03
 """Larger errors count linearly, which keeps the schedule's levels exact where its edges cannot be."""
 _IDLE_WEIGHT = 0.2
 """Of an hour without cooling, in which a range of setpoints has the same effect."""
+_EXAMPLES_PER_STEP = 24 * _DAYS_PER_STEP
+_MIN_EPISODES_PER_STEP = 8
+
+
+class _Examples(NamedTuple):
+    """One row per step of an episode."""
+
+    observations: FloatArray
+    targets: FloatArray
+    """Of each output of the network, in [-1, 1]."""
+    weights: FloatArray
 
 
 def create_initial_coefficients(config: PolicyConfig, basis: BlockBasis, task: Task) -> Coefficients:
     """Return the coefficients of version 0, which are zero if there is no schedule to imitate."""
-    name = config.initial_schedule
-    if name not in ("", "none") and not isinstance(task, BuildingTask):
-        raise InputError(f"policy.initial_schedule={name!r} applies only to the building task")
-    if name == "none" or config.initial_weights or not isinstance(task, BuildingTask):
+    name, is_building_task = config.initial_schedule, isinstance(task, BuildingTask)
+    if name == "none" or config.initial_weights or not (name or is_building_task):
         return Coefficients(basis.spec.block_size)
     with threadpool_limits(1):  # rounding, and so the result, would depend on the number of threads
-        return imitate_schedule(basis, task, load_schedule(config))
+        if isinstance(task, BuildingTask):
+            return _fit_examples(basis, partial(_record_schedule, task, load_schedule(config)))
+        return _fit_examples(basis, partial(_record_controller, task, import_object(name)))
 
 
 def load_schedule(config: PolicyConfig) -> Schedule:
@@ -56,10 +70,8 @@ def load_schedule(config: PolicyConfig) -> Schedule:
     return cast(Schedule, import_object(config.initial_schedule))
 
 
-def _record_schedule(
-    task: BuildingTask, schedule: Schedule, rng: np.random.Generator
-) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return the observation, action and weight of each hour of new days under `schedule`."""
+def _record_schedule(task: BuildingTask, schedule: Schedule, rng: np.random.Generator) -> _Examples:
+    """Run `schedule` on new days."""
     member_indexes, episode_seeds = rng.integers(2**31, size=(2, _DAYS_PER_STEP))
     episodes = task.start_episodes("fleet", member_indexes, episode_seeds)
     problem = episodes.problem
@@ -68,22 +80,65 @@ def _record_schedule(
         observations.append(episodes.get_observations())
         episodes.step(hour_actions[:, None])
     cooling = np.concatenate([transition.cooling for transition in problem.run_schedule(actions)])
-    return np.concatenate(observations), actions.ravel(), np.where(cooling == 0, _IDLE_WEIGHT, 1.0)
+    weights = np.where(cooling == 0, _IDLE_WEIGHT, 1.0)
+    return _Examples(np.concatenate(observations), actions.reshape(-1, 1), weights)
 
 
-def imitate_schedule(basis: BlockBasis, task: BuildingTask, schedule: Schedule) -> Coefficients:
-    """Fit the first blocks to the actions of `schedule` by damped, reweighted Gauss-Newton steps."""
+def _call_controller(task: Task, controller: Any, observations: FloatArray) -> FloatArray:
+    """Return the validated actions of an operator's function, which has the interface of an ONNX export."""
+    fields = describe_task(task).observation_schema.values()
+    unscaled = observations * [field.scale for field in fields] + [field.offset for field in fields]
+    actions = np.asarray(controller(unscaled) if callable(controller) else None)
+    is_discrete = task.action_kind == "discrete"
+    shape = (len(observations),) if is_discrete else (len(observations), task.action_size)
+    is_valid = actions.shape == shape and actions.dtype.kind in "biuf"
+    if not is_valid or not np.all(
+        np.isin(actions, range(task.action_size)) if is_discrete else abs(actions) <= 1
+    ):
+        values = f"indexes below {task.action_size}" if is_discrete else "actions in [-1, 1]"
+        raise InputError(
+            f"policy.initial_schedule gave {actions!r:.200} with shape {actions.shape}; "
+            f"expected a function of the observations that returns {values} with shape {shape}"
+        )
+    return actions.astype(np.int64 if is_discrete else np.float64)
+
+
+def _record_controller(task: Task, controller: Any, rng: np.random.Generator) -> _Examples:
+    """Run `controller` on new episodes of any task, and keep a sample of their steps."""
+    row_count = max(_EXAMPLES_PER_STEP // task.horizon, _MIN_EPISODES_PER_STEP)
+    episodes = task.start_episodes("fleet", *rng.integers(2**31, size=(2, row_count)))
+    observations, targets, finished = [], [], np.zeros(row_count, np.bool_)
+    for _ in range(task.horizon):
+        current = episodes.get_observations()
+        actions = target = _call_controller(task, controller, current)
+        if task.action_kind == "discrete":
+            target = np.where(actions[:, None] == np.arange(task.action_size), 1.0, -1.0)
+        else:
+            actions = np.clip(actions + _ACTION_NOISE * rng.standard_normal(actions.shape), -1, 1)
+        observations.append(current[~finished])
+        targets.append(target[~finished])
+        if (finished := episodes.step(actions)[1]).all():
+            break
+    rows = rng.permutation(sum(map(len, targets)))[:_EXAMPLES_PER_STEP]
+    return _Examples(np.concatenate(observations)[rows], np.concatenate(targets)[rows], np.ones(len(rows)))
+
+
+def _fit_examples(
+    basis: BlockBasis, record_examples: Callable[[np.random.Generator], _Examples]
+) -> Coefficients:
+    """Fit the first blocks by damped, reweighted Gauss-Newton steps. Each example constrains one output."""
     spec, rng = basis.spec, np.random.default_rng(0)
     block_indexes = range(min(max(_COEFFICIENT_COUNT // spec.block_size, 1), spec.block_count))
     block_indexes = block_indexes[: max(size for size, _ in spec.layer_shapes) + 1]  # later ones add nothing
     coefficients = Coefficients(spec.block_size)
     for progress in np.linspace(0, 2, _STEP_COUNT, endpoint=False):
-        observations, actions, weights = _record_schedule(task, schedule, rng)
+        observations, targets, weights = record_examples(rng)
+        is_fitted = np.arange(len(targets))[:, None] % spec.action_size == np.arange(spec.action_size)
         layers = split_layers(spec, basis.reconstruct(coefficients))
         activations = compute_activations(layers, observations)
-        errors = actions - GaussianHead.compute_means(activations[-1])[:, 0]
+        errors = (targets - GaussianHead.compute_means(activations[-1]))[is_fitted]
         scales = np.sqrt(weights / (np.abs(errors) + _QUADRATIC_ERROR))
-        slopes = GaussianHead.compute_slopes(activations[-1]) * scales[:, None]
+        slopes = GaussianHead.compute_slopes(activations[-1]) * scales[:, None] * is_fitted
         deltas = backpropagate(layers, activations, slopes)
         jacobian = np.hstack([basis.project_samples(activations, deltas, index) for index in block_indexes])
         hessian = jacobian.T @ jacobian
