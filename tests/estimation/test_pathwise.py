@@ -3,6 +3,7 @@ import pytest
 
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import PolicyConfig
+from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.estimation.estimator import (
     estimate_block_gradients,
@@ -11,6 +12,8 @@ from fleetgrad.estimation.estimator import (
 )
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.simulation.attacks.faults import StuckSensor
+from fleetgrad.simulation.attacks.registry import ATTACKS, create_attacks
+from fleetgrad.simulation.plugins import apply_task_wrapper
 
 TASK = create_task(EnvironmentConfig())
 BASIS = create_basis(PolicyConfig(hidden_sizes=(16, 16), block_count=32), TASK)
@@ -73,6 +76,15 @@ def test_wrapper_without_derivatives_gets_the_score_function_of_its_own_rewards(
         for task in (TASK, NegatedTask())
     )
     assert compute_cosine(pathwise, score) < -0.95
+
+
+@pytest.mark.filterwarnings("error")
+def test_only_a_wrapper_that_loses_the_derivatives_is_reported():
+    with pytest.warns(UserWarning, match="score-function estimator.*backpropagate_step"):
+        apply_task_wrapper(lambda task: NegatedTask(), TASK)
+    for name in ATTACKS:
+        for attack in create_attacks(FleetConfig(attack=name)):
+            apply_task_wrapper(attack.wrap_task, TASK)
 
 
 @pytest.mark.parametrize("block_indexes", [[5], [5, 6]])

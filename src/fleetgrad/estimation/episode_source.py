@@ -44,6 +44,11 @@ class DifferentiableEpisodes(EpisodeBatch, Protocol):
         """
 
 
+def defines_derivatives(batch: EpisodeBatch) -> bool:
+    """A wrapper must define the method itself: a forwarded one would ignore what the wrapper changes."""
+    return hasattr(type(batch), "backpropagate_step")
+
+
 class EpisodeSource(Protocol):
     """The part of a task that a gradient estimate needs."""
 

@@ -18,6 +18,7 @@ from fleetgrad.estimation.episode_source import (
     EpisodeBatch,
     EpisodeSource,
     Population,
+    defines_derivatives,
     get_training_task,
 )
 from fleetgrad.estimation.pathwise import iterate_pathwise_terms
@@ -125,8 +126,7 @@ def _start_episodes(
     seeds = rng.integers(2**31, size=(len(member_indexes), episode_count))
     if getattr(task, "has_derivatives", False):
         batch = task.start_episodes(population, rows, seeds.ravel())
-        # A wrapper must define the method itself: a forwarded one would ignore what the wrapper changes.
-        if hasattr(type(batch), "backpropagate_step"):
+        if defines_derivatives(batch):
             return batch, True
     return task.start_episodes(population, rows, seeds[:, assign_seed_indexes(episode_count)].ravel()), False
 

@@ -19,7 +19,6 @@ from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis, resolve_job
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
@@ -30,6 +29,7 @@ from fleetgrad.simulation.attacks.interface import Attack, AttackContext, Crafte
 from fleetgrad.simulation.attacks.registry import create_attacks
 from fleetgrad.simulation.availability import AvailabilityModel, ValidatedAvailability
 from fleetgrad.simulation.links import DelaySampler, LinkModel, ValidatedLinks
+from fleetgrad.simulation.plugins import apply_task_wrapper
 
 _CACHED_PARAMETER_COUNT = 48
 _INTERNED_POLICY_COUNT = 256
@@ -97,7 +97,7 @@ class Trainer:
             self._attack_tasks = self._wrap_attack_tasks()
 
     def _wrap_attack_tasks(self) -> list[Task]:
-        return [attack.wrap_task(get_training_task(self.task)) for attack in self._attacks]
+        return [apply_task_wrapper(attack.wrap_task, self.task) for attack in self._attacks]
 
     def intern_policy(self, policy: Policy) -> Coefficients:
         """Return one shared object per version, so that equal policies are batched and rebuilt once."""

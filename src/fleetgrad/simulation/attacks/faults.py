@@ -63,7 +63,9 @@ class StuckActuator(Attack):
     """Applies action 0 in every state, as "random action" does in the code of Fan et al. (2021)."""
 
     def wrap_task(self, task: Task) -> Task:
-        return wrap_episodes(task, _StuckActuatorEpisodes)
+        wrapped = wrap_episodes(task, _StuckActuatorEpisodes)
+        vars(wrapped)["has_derivatives"] = False  # they are 0, so the device sends the score function's noise
+        return wrapped
 
 
 class StaleFirmware(Attack):
