@@ -6,14 +6,13 @@ from functools import partial
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.buildings.task import BuildingEpisodes
 from fleetgrad.envs.task import Task
-from fleetgrad.errors import InputError
 from fleetgrad.estimation.episode_source import EpisodeBatch
 from fleetgrad.simulation.attacks.formulas import SignFlip
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.wrappers import (
     ForwardedEpisodes,
+    get_building_problem,
     list_group_members,
     replace_episode_starter,
     wrap_episodes,
@@ -30,11 +29,7 @@ class WrongReward(Attack):
     discomfort_factor: float = 1.0
 
     def _reweight_terms(self, episodes: EpisodeBatch) -> EpisodeBatch:
-        if not isinstance(episodes, BuildingEpisodes):
-            raise InputError(
-                "this fleet.attack changes a building's reward; expected environment.name='buildings'"
-            )
-        problem = episodes.problem
+        problem = get_building_problem(episodes)
         factors = np.where(problem.days.events.is_active, self.event_factor, self.cost_factor)
         problem.power_prices = factors * problem.power_prices
         problem.terminal_prices = self.cost_factor * problem.terminal_prices

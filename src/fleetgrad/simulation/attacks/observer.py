@@ -8,7 +8,8 @@ from typing import Literal, NamedTuple
 import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.task import Task
 from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.policy.heads import create_head
@@ -59,15 +60,14 @@ _PAIRED_EPISODE_COUNT = 4
 _OUTWARD_LAG = 20
 
 
-def _estimate_return_gradient(
-    context: AttackContext, batch_count: int, population: Population, member_indexes: IntArray | None
+def estimate_return_gradient(
+    context: AttackContext, batch_count: int, population: Population, pooled_task: Task
 ) -> FloatArray:
-    """Return the gradient of the members' mean return. No member's share is normalized."""
+    """Return the gradient of the mean return on `pooled_task`. No member's share is normalized."""
     task = context.task
     episode_count = batch_count * -(-_STATE_COUNT // task.horizon)
     if not getattr(task, "has_derivatives", False):
         episode_count *= _PAIRED_EPISODE_COUNT
-    pooled_task = pool_members(task, member_indexes)
     return context.estimate_gradients(np.arange(1), pooled_task, episode_count, population).ravel()
 
 
@@ -147,6 +147,9 @@ class RoundView:
             self._directions[goal] = self._compute_direction(goal)
         return self._directions[goal]
 
+    def set_direction(self, goal: Goal, direction: FloatArray) -> None:
+        self._directions[goal] = direction
+
     def mix_directions(self, weights: Iterable[tuple[Goal, float]]) -> FloatArray:
         """Return the weighted sum of the goals' directions, each one honest standard deviation long."""
         mixture = np.zeros_like(self.honest_mean)
@@ -175,7 +178,8 @@ class RoundView:
         if goal in ("descend", "descend_minority", "descend_simulator"):
             members = list_group_members(self.context.task, "rarest") if goal == "descend_minority" else None
             population: Population = "simulator" if goal == "descend_simulator" else "fleet"
-            gradient = _estimate_return_gradient(self.context, self._rollout_batch_count, population, members)
+            task = pool_members(self.context.task, members)
+            gradient = estimate_return_gradient(self.context, self._rollout_batch_count, population, task)
             return -self._update_average(goal, gradient, _RETURN_GRADIENT_DECAY)
         if goal == "descend_hidden":
             return self.mix_directions([("descend", 1), ("descend_simulator", -1)])
@@ -238,7 +242,7 @@ class FleetObserver:
     ) -> RoundView:
         """In `fleet`, a round has many calls. They share the first one's honest rows and estimates."""
         view = self._view
-        if view is None or _identify_round(view.context) != _identify_round(context):
+        if view is None or identify_round(view.context) != identify_round(context):
             history = self._update_history(context)
             view = self._view = RoundView(context, history, self._averages, rollout_batch_count)
         view.context = replace(context, honest=view.context.honest)
@@ -259,5 +263,5 @@ class FleetObserver:
         return self._history if len(self._history.rows) else self._history.prepend_rows(rows, row_limit)
 
 
-def _identify_round(context: AttackContext) -> tuple[int, int]:
+def identify_round(context: AttackContext) -> tuple[int, int]:
     return context.round_index, context.step.parent_version

@@ -14,11 +14,22 @@ from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, St
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.misdirection import Misdirection
 from fleetgrad.simulation.attacks.observer import Goal
+from fleetgrad.simulation.attacks.optimal import (
+    EvasiveSteering,
+    MemberSelection,
+    OptimalSteering,
+    ResidualPush,
+)
 from fleetgrad.simulation.attacks.steering import Steering
 from fleetgrad.simulation.attacks.subgroup import GroupReversal, Subgroup
 from fleetgrad.simulation.plugins import create_plugin
 
 _PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_seconds": 300.0}
+_COSTLIEST_DAY: dict[str, Any] = {"population": "evaluation", "ranking": "day_cost", "top_fraction": 0.013}
+_COSTLIEST_EPISODES: dict[str, Any] = {"population": "evaluation", "ranking": "cost", "top_fraction": 0.02}
+_create_event_load = partial(
+    OptimalSteering, objectives=("event_load", "no_preparation"), population="evaluation"
+)
 _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
 
@@ -34,10 +45,18 @@ def _create_coalitions(
     return [Steering(own_goal, magnitude=magnitude, cancel_weight=cancel_weight) for own_goal in goals]
 
 
-BUILDING_ATTACKS = {
+BUILDING_ATTACKS: dict[str, Callable[..., Attack]] = {
     "no_comfort_term": partial(objectives.WrongReward, discomfort_factor=0.0),
     "no_cost_term": partial(objectives.WrongReward, cost_factor=0.0, event_factor=0.0),
     "event_load": partial(objectives.WrongReward, event_factor=-4.0),
+    "optimal_costliest_day": partial(OptimalSteering, **_COSTLIEST_DAY, projection_ridge=0.001),
+    "evasive_costliest_day": partial(EvasiveSteering, **_COSTLIEST_DAY, projection_ridge=0.001),
+    "optimal_heating_events": partial(_create_event_load, days="heating_events"),
+    "optimal_cooling_events": partial(_create_event_load, days="cooling_events"),
+    "optimal_minority_events": partial(
+        OptimalSteering, objectives=("event_load",), group="rarest", days="events"
+    ),
+    "optimal_no_preparation": partial(OptimalSteering, objectives=("no_preparation",), days="events"),
 }
 """These run only on the building task."""
 
@@ -130,6 +149,21 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "decoys": partial(Steering, magnitude=5.0, cancel_weight=0.6, decoy_count=48),
     "coalitions": _create_coalitions,
     "framing": partial(Steering, goal="minority"),
+    "optimal_costliest_episodes": partial(OptimalSteering, **_COSTLIEST_EPISODES, projection_ridge=0.0003),
+    "optimal_minority": partial(OptimalSteering, group="rarest"),
+    "optimal_reversal": partial(OptimalSteering, objectives=("reverse",), declares_oldest_version=True),
+    "optimal_decoys": partial(OptimalSteering, decoy_weight=0.7),
+    "optimal_false_alarm": partial(
+        OptimalSteering, population="simulator", ranking="cost", top_fraction=0.01, first_episode_count=128
+    ),
+    "evasive_costliest_episodes": partial(
+        EvasiveSteering, **_COSTLIEST_EPISODES, projection_ridge=0.002, magnitude=3.0, subgroup_fraction=0.0
+    ),
+    "evasive_minority": partial(EvasiveSteering, group="rarest"),
+    "evasive_minority_damped": partial(EvasiveSteering, group="rarest", damping=0.5),
+    "residual_push": ResidualPush,
+    "residual_push_minority": partial(ResidualPush, goal="descend_minority"),
+    "member_selection": MemberSelection,
     "adaptive": Adaptive,
     "adaptive_decoys": partial(Adaptive, decoy_count=48),
     "adaptive_small": partial(Adaptive, max_magnitude=2.0, **_PRECISE_LATE_OPTIONS),

@@ -9,6 +9,8 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.problem import ControlProblem
 from fleetgrad.estimation.episode_source import DifferentiableEpisodes, EpisodeBatch, Population
 
 EpisodeStarter = Callable[[Population, IntArray, IntArray], EpisodeBatch]
@@ -59,6 +61,22 @@ def pool_members(task: Task, member_indexes: IntArray | None = None) -> Task:
         return task.start_episodes(population, members, seeds)
 
     return replace_episode_starter(task, start_episodes)
+
+
+def pool_episodes(task: Task, indexes: IntArray) -> Task:
+    """Return a task in which each seed chooses one of `indexes`, as both the member and the episode seed."""
+
+    def start_episodes(population: Population, _: IntArray, seeds: IntArray) -> EpisodeBatch:
+        selected = indexes[seeds % len(indexes)]
+        return task.start_episodes(population, selected, selected)
+
+    return replace_episode_starter(task, start_episodes)
+
+
+def get_building_problem(episodes: EpisodeBatch) -> ControlProblem:
+    if not isinstance(episodes, BuildingEpisodes):
+        raise InputError("this fleet.attack applies only to buildings; expected environment.name='buildings'")
+    return episodes.problem
 
 
 def _list_sampled_labels(task: Task) -> list[str]:
