@@ -67,11 +67,11 @@ def test_cluster_is_created_only_by_all_replicas_with_equal_archives_and_no_hist
     assert decide_action(a, b, create_report("c", None, progress={"b": RaftProgress(2, 10)})) is Action.WAIT
 
 
-def test_founding_disk_may_create_its_member_once():
+def test_disk_of_an_initial_member_may_create_its_member_once():
     own = create_report("a", None)
-    assert decide_action(own, create_report("b", founding_disk_ids=["a", "b", "c"])) is Action.CREATE
-    assert decide_action(own, create_report("b", founding_disk_ids=["x", "b", "c"])) is Action.WAIT
-    peer = create_report("b", founding_disk_ids=["a", "b", "c"], progress={"a": RaftProgress(2, 3)})
+    assert decide_action(own, create_report("b", initial_member_disk_ids=["a", "b", "c"])) is Action.CREATE
+    assert decide_action(own, create_report("b", initial_member_disk_ids=["x", "b", "c"])) is Action.WAIT
+    peer = create_report("b", initial_member_disk_ids=["a", "b", "c"], progress={"a": RaftProgress(2, 3)})
     assert decide_action(own, peer) is Action.WAIT
 
 

@@ -82,9 +82,9 @@ def test_step_with_a_wrong_digest_is_rejected():
 
 def test_newer_formats_are_refused(tmp_path):
     connection = sqlite3.connect(tmp_path / "archive.sqlite")
-    connection.execute("PRAGMA user_version = 3")
+    connection.execute("PRAGMA user_version = 99")
     connection.close()
-    with pytest.raises(ArchiveFormatError, match="format 3"):
+    with pytest.raises(ArchiveFormatError, match="format 99"):
         Archive(tmp_path / "archive.sqlite")
     with pytest.raises(ChainError, match="format version 0x02"):
         decode_entry(b"\x02")

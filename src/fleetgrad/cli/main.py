@@ -54,6 +54,14 @@ def _create_help_application() -> typer.Typer:
     return application
 
 
+def _run_command(command: str) -> None:
+    try:
+        application = importlib.import_module(f"fleetgrad.cli.{command}").application
+        application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")
+    except* MemoryError:
+        sys.exit(f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input")
+
+
 def main() -> None:
     """Run the Typer `application` of `fleetgrad.cli.<command>`."""
     # Parallelism comes from processes. Code that gains from BLAS threads raises the limit itself.
@@ -63,9 +71,8 @@ def main() -> None:
     if command not in COMMAND_SUMMARIES:
         _create_help_application()(prog_name="fleetgrad")
         return
-    application = importlib.import_module(f"fleetgrad.cli.{command}").application
     try:
-        application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")
+        _run_command(command)
     except FleetgradError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(1)

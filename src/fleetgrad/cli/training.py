@@ -62,11 +62,17 @@ def configure_training(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Change coordinator settings, and print all of them."""
+    """Change coordinator settings and print the changes, or without arguments print all settings."""
     client = AdminClient(directory)
-    if settings:
-        client.configure_training(parse_assignments(settings))
-    print_result(client.get_job().config.coordinator, as_json)
+    old_values = asdict(client.get_job().config.coordinator)
+    if not settings:
+        print_result(old_values, as_json)
+        return
+    assignments = parse_assignments(settings)
+    client.configure_training(assignments)
+    values = asdict(client.get_job().config.coordinator)
+    changes = {name: f"{old_values[name]} -> {values[name]}" for name in assignments}
+    print_result(values | {"changes": changes} if as_json else changes, as_json)
 
 
 @application.command("update")

@@ -103,6 +103,17 @@ def read_job(committed: CommittedState) -> Job:
     return Job(replace(job.config, coordinator=committed.state.config), job.inputs)
 
 
+def find_job_part(committed: CommittedState, data: bytes) -> Entry | None:
+    """Return the entry with `data` among the parts of the current job and of later, unfinished uploads."""
+    for entry in committed.iterate_admin_entries():
+        if isinstance(entry.body, JobUpdate):
+            parts = map(_create_entry_reader(committed), entry.body.part_indexes)
+            return next((part for part in parts if part.body == JobPart(data)), None)
+        if entry.body == JobPart(data):
+            return entry
+    return None
+
+
 def _iterate_settings(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     for key, value in table.items():
         if isinstance(value, dict):

@@ -143,6 +143,15 @@ def capture_job(config: JobConfig) -> LoadedJob:
     return _capture_inputs(resolve_job(config, task), calendar, task, create_basis(config.policy, task))
 
 
+def _load_calendar(inputs: JobInputs) -> Calendar | None:
+    return Calendar.from_arrays(safetensors.numpy.load(inputs.calendar)) if inputs.calendar else None
+
+
+def _may_have_cold_weather(job: Job) -> bool:
+    """A job from before release 0.5.0 only cools, whatever its weather."""
+    return job.inputs is None or bool((calendar := _load_calendar(job.inputs)) and calendar.needs_heating)
+
+
 def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> LoadedJob:
     """Like `capture_job`, but keep the initial weights and the observation scaling of `current`."""
     config = config.inherit_defaults(current.config)
@@ -151,7 +160,7 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
     environment = apply_scaling(config.environment, fields)
     calendar, task = _read_task(environment, scales_by_samples=False)
     is_heating_expected = config.environment.heating is None and calendar and calendar.needs_heating
-    if is_heating_expected and not environment.heating and current.inputs is not None:
+    if is_heating_expected and not environment.heating and not _may_have_cold_weather(current):
         raise InputError(
             "the calendar has cold weather, but this cluster's policy only cools; create a new cluster for "
             "this scenario, or set environment.heating=false to train without heating"
@@ -186,7 +195,7 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
     config, inputs = job.config, job.inputs
     if inputs is None:
         return capture_job_update(config, job, spec)
-    calendar = Calendar.from_arrays(safetensors.numpy.load(inputs.calendar)) if inputs.calendar else None
+    calendar = _load_calendar(inputs)
     task = create_task(apply_scaling(config.environment, list(inputs.observation_schema.values())), calendar)
     _check_dimensions(config, task, spec)
     schemas = (describe_task(task).observation_schema, inputs.observation_schema)

@@ -27,6 +27,7 @@ from fleetgrad.server.admin.devices import check_concurrent_enrolments, index_de
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
 from fleetgrad.server.admin.job_upload import upload_job
 from fleetgrad.server.admin.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
+from fleetgrad.server.admin.releases import check_releases
 from fleetgrad.server.admin.transport import AdminTransport
 
 __all__ = ["AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
@@ -126,8 +127,10 @@ class AdminClient:
 
     def update_job(self, job: jobs.Job, parent_job_index: int, reason: str = "") -> WriteResult:
         """Replace the job at `parent_job_index` with the result of `capture_job_update`."""
+        status = self.get_status()  # a replica with an earlier release may serve the writes
+        check_releases(api.UpdateJob, {replica.name: replica.release for replica in status.replicas})
         commit_write = partial(self.send_request, schema=WriteResult)
-        return upload_job(commit_write, job, self.get_head_index(), parent_job_index, reason)
+        return upload_job(commit_write, job, status.head_index, parent_job_index, reason)
 
     def get_rollout(self) -> Rollout:
         return self.send_request(api.GetRollout(), Rollout)

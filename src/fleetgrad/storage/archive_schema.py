@@ -7,7 +7,9 @@ from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
-ARCHIVE_FORMAT_VERSION = 2
+ARCHIVE_FORMAT_VERSION = 3
+"""Raise it in every release that adds an entry or a field. An earlier release leaves an archive of a later
+format untouched, but takes an entry that it cannot read for damage. Format 3 has the tables of format 2."""
 IN_MEMORY = Path(":memory:")
 
 AGENT_CHECKSUM = (
@@ -69,11 +71,29 @@ class ArchiveFormatError(FleetgradError):
     """The database is not an archive that this release can read."""
 
 
-def needs_migration(path: Path) -> bool:
-    """Return whether a writer would migrate the archive. False for an absent or unreadable one."""
+def _read_file_format_version(path: Path) -> int:
+    """Return 0 for an absent or unreadable archive."""
     with contextlib.suppress(sqlite3.Error), contextlib.closing(_connect(path, read_only=True)) as connection:
-        return 0 < _read_format_version(connection) < ARCHIVE_FORMAT_VERSION
-    return False
+        return _read_format_version(connection)
+    return 0
+
+
+def needs_migration(path: Path) -> bool:
+    """Return whether a writer would derive new tables from the archive's rows."""
+    return _read_file_format_version(path) == 1
+
+
+def _check_format_version(path: Path, format_version: int) -> None:
+    if format_version > ARCHIVE_FORMAT_VERSION:
+        raise ArchiveFormatError(
+            f"{path} has archive format {format_version}, and this release reads up to "
+            f"{ARCHIVE_FORMAT_VERSION}; install the later release that wrote it"
+        )
+
+
+def check_archive_format(path: Path) -> None:
+    """Raise ArchiveFormatError if a later release wrote the archive."""
+    _check_format_version(path, _read_file_format_version(path))
 
 
 def _connect(path: Path, read_only: bool) -> sqlite3.Connection:
@@ -92,18 +112,20 @@ def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
         connection.create_function("crc32", 1, zlib.crc32, deterministic=True)
         connection.execute("PRAGMA cache_size = -32768")
         format_version = _read_format_version(connection)
-        if not (1 if read_only else 0) <= format_version <= ARCHIVE_FORMAT_VERSION:
-            raise ArchiveFormatError(
-                f"{path} has archive format {format_version}; expected 1 to {ARCHIVE_FORMAT_VERSION}"
-            )
+        _check_format_version(path, format_version)
+        if format_version < (1 if read_only else 0):
+            raise ArchiveFormatError(f"{path} has archive format {format_version}, so it is not an archive")
         if not read_only:
             connection.execute("PRAGMA journal_mode = WAL")
             connection.execute("PRAGMA synchronous = FULL")  # in WAL mode, NORMAL does not sync each commit
             connection.execute("PRAGMA journal_size_limit = 67108864")
-        if format_version < ARCHIVE_FORMAT_VERSION:
-            changes = _MIGRATION if format_version else _FORMAT_1_SCHEMA + _MIGRATION
-            upgrade = f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; COMMIT;"
-            connection.executescript(_FORMAT_1_VIEWS if read_only else upgrade)
+        if read_only and format_version == 1:
+            connection.executescript(_FORMAT_1_VIEWS)
+        elif not read_only and format_version < ARCHIVE_FORMAT_VERSION:
+            changes = "".join([_FORMAT_1_SCHEMA, _MIGRATION][format_version:])
+            connection.executescript(
+                f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; COMMIT;"
+            )
     except BaseException:
         connection.close()
         raise

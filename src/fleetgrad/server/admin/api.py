@@ -186,9 +186,6 @@ class SetRollout(_Request):
     reason: Reason
 
 
-NEW_ENTRY_REQUESTS = (SetRollout, SetQuarantine, AddJobPart, UpdateJob)
-"""A replica from before release 0.5.0 cannot read the entries of these requests."""
-
 WriteRequest = (
     AddJobPart
     | UpdateJob

@@ -3,10 +3,11 @@
 import asyncio
 import logging
 
+from fleetgrad import __version__
 from fleetgrad.coordinator.job import Job, read_job
 from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, WriteResult
+from fleetgrad.server.admin.documents import WriteResult
 from fleetgrad.server.admin.job_upload import upload_job
 from fleetgrad.server.admin.monitor import Monitor
 from fleetgrad.server.admin.service import AdminService
@@ -38,7 +39,7 @@ async def migrate_job_inputs(
         await asyncio.sleep(_POLL_SECONDS)
         try:
             status = await monitor.collect_status(has_quorum=True)
-            is_upgraded = all(replica.release not in ("", UNREPORTED_RELEASE) for replica in status.replicas)
+            is_upgraded = all(replica.release == __version__ for replica in status.replicas)
             if is_upgraded and status.leader == replica_name:
                 await _commit_inputs(follower, service)
         except Exception as error:  # an environment's code can raise anything, and the API must stay up

@@ -19,7 +19,7 @@ def upload_job(
     reason: str = "",
     is_migration: bool = False,
 ) -> WriteResult:
-    """Only the last write changes the job, so an interrupted upload changes nothing."""
+    """Only the last write changes the job, and a repeated upload reuses the parts that the log holds."""
     data, size = msgspec.msgpack.encode(job.inputs), api.MAX_WRITE_BYTES
     *parts, last_part = (data[offset : offset + size] for offset in range(0, len(data), size))
 

@@ -18,6 +18,7 @@ from fleetgrad.server.admin.log_queries import answer_log_query
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
+from fleetgrad.server.admin.releases import MIN_RELEASES, check_releases
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -53,6 +54,7 @@ class AdminService:
         self._collect_faults = collect_faults
         self._write_lock = asyncio.Lock()
         self._key_history = KeyHistory()
+        self._releases: dict[str, str] = {}
 
     async def serve_request(self, http_request: web.Request) -> web.Response:
         try:
@@ -76,10 +78,10 @@ class AdminService:
         await self._wait_for_index(await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS))
 
     async def _answer_request(self, request: api.Request) -> object:
-        if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:
-            await self._synchronize_archive()
         if isinstance(request, api.WriteRequest):
             return await self.commit_write(request)
+        if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:
+            await self._synchronize_archive()
         if isinstance(request, api.LogQuery):
             return await self._reader.run_query(answer_log_query, request)
         if isinstance(request, api.DeviceQuery):
@@ -108,17 +110,16 @@ class AdminService:
         ):
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _check_releases(self) -> None:
-        """An earlier release stops following the log at an entry that it cannot read."""
-        for replica in (await self._monitor.collect_status(has_quorum=False)).replicas:
-            if replica.release == documents.UNREPORTED_RELEASE:
-                raise InputError(
-                    f"{replica.name} runs release {replica.release}; upgrade every replica first"
-                )
+    async def _check_releases(self, request: api.WriteRequest) -> None:
+        """A replica that does not answer is taken to run the release that it last reported."""
+        if type(request) in MIN_RELEASES:
+            replicas = (await self._monitor.collect_status(has_quorum=False)).replicas
+            self._releases |= {replica.name: replica.release for replica in replicas if replica.release}
+            check_releases(type(request), self._releases)
 
     async def commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
-        if isinstance(request, api.NEW_ENTRY_REQUESTS):
-            await self._check_releases()
+        await self._check_releases(request)
+        await self._synchronize_archive()
         plan = None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:

@@ -24,7 +24,7 @@ from fleetgrad.coordinator.entries import (
     Round,
     encode_entry,
 )
-from fleetgrad.coordinator.job import create_job_update
+from fleetgrad.coordinator.job import create_job_update, find_job_part
 from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import change_rollout
@@ -213,6 +213,8 @@ def plan_write(
     for entry in concurrent_entries:
         if entry.commit_id == write_id.commit_id:
             return WritePlan(_describe_write(archive, entry))
+    if isinstance(request, api.AddJobPart) and (part := find_job_part(archive, request.data)):
+        return WritePlan(_describe_write(archive, part))
     if lost_plan is not None and _is_still_valid(lost_plan, concurrent_entries):
         body = lost_plan.body
     else:

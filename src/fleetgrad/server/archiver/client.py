@@ -5,6 +5,7 @@ import msgspec
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.connections import fetch_document
+from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 
 STATUS_PATH = "/v1/status"
 ENTRIES_PATH = "/v1/entries"
@@ -24,6 +25,12 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     """When a read from the local etcd member last failed its checksum, on this machine's monotonic clock."""
     error: str = ""
     """Why the last attempt to follow the log failed."""
+    format_version: int = 0
+    """Of the archive. 0 before release 0.6.0."""
+
+    @property
+    def has_later_format(self) -> bool:
+        return self.format_version > ARCHIVE_FORMAT_VERSION
 
 
 class ArchiverClient:

@@ -106,7 +106,7 @@ async def copy_archive_from_peer(
     remove_database(path)
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
     for peer, status in zip(peers, statuses, strict=True):
-        if status is None or status.head_index == 0:
+        if status is None or status.head_index == 0 or status.has_later_format:
             continue
         logger.info("copying the archive of %s at head_index=%d", peer.url, status.head_index)
         try:

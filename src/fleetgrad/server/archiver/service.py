@@ -27,6 +27,7 @@ from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.server.connections import create_document_response, create_local_etcd_client
 from fleetgrad.storage.archive import Archive, ChainError
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, CommitLog, CorruptLogError, EtcdError, TrimmedError
 
 Result = TypeVar("Result")
@@ -46,7 +47,7 @@ class Archiver:
         self.log = CommitLog(create_local_etcd_client(config, session))
         self.peers = create_peer_clients(config, session)
         self.status = ArchiveStatus(
-            archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino
+            archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino, format_version=ARCHIVE_FORMAT_VERSION
         )
         self._config = config
         self._rejected_index = 0
@@ -138,7 +139,8 @@ class Archiver:
             "wrote it, otherwise restore the cluster from an archive (docs/recovery.md)"
         )
         statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
-        if sum(bool(s and s.head_index >= index) for s in statuses) >= self._config.majority_count:
+        applied_count = sum(bool(s and s.head_index >= index and not s.has_later_format) for s in statuses)
+        if applied_count >= self._config.majority_count:
             raise DamagedArchiveError(f"a majority of archives applied what this one rejects: {error}")
         if self._rejected_index != index:
             self._rejected_index, self._retry_seconds = index, _MIN_RETRY_SECONDS

@@ -266,15 +266,15 @@ class EtcdMember:
         if action is Action.CREATE:
             cluster_state = "new"
             reports = [self.report, *peers]
-            known_ids = [disk_id for report in reports for disk_id in report.marker.founding_disk_ids]
+            known_ids = [disk_id for report in reports for disk_id in report.marker.initial_member_disk_ids]
             disk_ids = known_ids if marker.disk_id in known_ids else [r.marker.disk_id for r in reports]
-            marker = replace(marker, founding_disk_ids=sorted(set(disk_ids)))
+            marker = replace(marker, initial_member_disk_ids=sorted(set(disk_ids)))
         elif action is Action.REJOIN:
             etcd = self._connect_to_quorum(peers)
             await replace_unresolvable_urls(etcd, self._config, peers)
             peer_urls = await add_new_identity(etcd, self._config, [peer.name for peer in peers])
             self._watchdog.clear_failures()
-            marker = replace(marker, founding_disk_ids=[])
+            marker = replace(marker, initial_member_disk_ids=[])
         if action is not Action.RESUME:
             self.report = replace(self.report, position=None)
             await asyncio.to_thread(self._delete_member_directory)

@@ -33,7 +33,7 @@ class Marker(msgspec.Struct, frozen=True):
     """Why the etcd directory must not vote. It stays set until the member is replaced or reinstated."""
     progress: dict[str, RaftProgress] = {}
     """The highest progress seen for each replica, including this one."""
-    founding_disk_ids: list[str] = []
+    initial_member_disk_ids: list[str] = msgspec.field(default_factory=list, name="founding_disk_ids")
     """The disks that were present when the cluster was created."""
 
 

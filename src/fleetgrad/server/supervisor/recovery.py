@@ -16,7 +16,7 @@ from fleetgrad.server.supervisor.reports import ReplicaReport
 class Action(enum.Enum):
     WAIT = "wait"
     CREATE = "create"
-    """Start as a founding member of a new etcd cluster."""
+    """Start as an initial member of a new etcd cluster."""
     RESUME = "resume"
     """Start from the existing directory, under the existing identity."""
     REJOIN = "rejoin"
@@ -81,8 +81,8 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_cou
     if not defect:
         return StartDecision(Action.RESUME, "the etcd directory agrees with every record")
     progress = merge_progress(reports)
-    if own.name not in progress and any(own.marker.disk_id in r.marker.founding_disk_ids for r in reports):
-        return StartDecision(Action.CREATE, "this disk is a founding member")
+    if own.name not in progress and any(own.marker.disk_id in r.marker.initial_member_disk_ids for r in reports):
+        return StartDecision(Action.CREATE, "this disk is an initial member")
     if any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers):
         # A replaced machine that returns must not evict its replacement.
         return StartDecision(Action.WAIT, f"{defect}; the peers reach another machine as {own.name}")

@@ -27,6 +27,7 @@ from fleetgrad.server.supervisor.etcd_member import EtcdMember
 from fleetgrad.server.supervisor.log_file import get_log_path, limit_log_size
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.reports import REPORT_PATH, get_job_problem_path, read_job_problem
+from fleetgrad.storage.archive_schema import check_archive_format
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 
 _LOCK_TIMEOUT_SECONDS = 3.0
@@ -63,6 +64,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with _lock_data_directory(config) as lock_descriptor, create_session(config) as session:
+        check_archive_format(config.archive_path)
         sync_replica_files(config, config_path)
         get_job_problem_path(config).unlink(missing_ok=True)  # it describes the previous run's code
         services = Services(config, config_path.absolute(), lock_descriptor, storage_only)
