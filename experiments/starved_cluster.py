@@ -26,7 +26,7 @@ MEASURED_SECONDS = 40
 
 
 def count_rounds(archive: Archive, busy_process_count: int) -> int:
-    archive.refresh()
+    archive.refresh_state()
     first_round = archive.state.round_index
     with contextlib.ExitStack() as stack:
         for _ in range(busy_process_count):
@@ -38,7 +38,7 @@ def count_rounds(archive: Archive, busy_process_count: int) -> int:
             )
             stack.callback(stack.enter_context(process).kill)
         time.sleep(MEASURED_SECONDS)
-        archive.refresh()
+        archive.refresh_state()
     return archive.state.round_index - first_round
 
 

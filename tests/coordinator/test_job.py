@@ -1,4 +1,5 @@
 import shutil
+from contextlib import nullcontext
 from datetime import date
 from functools import partial
 from pathlib import Path
@@ -7,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fleetgrad import __version__
 from fleetgrad.config.environment import RewardConfig, SimulatorConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import load_scenario
@@ -15,14 +17,17 @@ from fleetgrad.coordinator.job import Job, read_job
 from fleetgrad.coordinator.job_inputs import EnvironmentMismatchError, capture_job_update, load_job
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry, get_pause_reason
 from fleetgrad.coordinator.state import create_entry
+from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import find_probe_difference, run_probe
 from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.documents import UNREPORTED_RELEASE
 from fleetgrad.server.admin.job_upload import upload_job
 from fleetgrad.server.admin.log_queries import answer_log_query
+from fleetgrad.server.admin.releases import check_releases
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
@@ -47,8 +52,9 @@ def load_committed_job(archive):
 def update_job(archive, config, parent_job_index=None):
     def commit_write(request):
         plan = plan_write(archive, request)
-        assert len(plan.entry) <= MAX_ENTRY_BYTES
-        archive.append_entries([plan.entry])
+        if plan.entry is not None:
+            assert len(plan.entry) <= MAX_ENTRY_BYTES
+            archive.append_entries([plan.entry])
         return plan.result
 
     job = Job(*capture_job_update(config, read_job(archive), archive.state.spec)[:2])
@@ -100,6 +106,55 @@ def test_edited_tariff_applies_only_after_one_audited_update_of_any_size(tmp_pat
         0,
     )
     assert not archive.state.requires_device_settings
+
+
+def test_repeated_upload_reuses_the_parts_of_a_failed_one(tmp_path):
+    job = create_file_job(tmp_path / "inputs", date(2036, 7, 1))
+    archive = create_archive(job)
+    write_tariff(tmp_path / "inputs", 0.9)
+    for _ in range(3):
+        with pytest.raises(InputError, match="changed concurrently"):
+            update_job(archive, job, parent_job_index=9)
+        assert archive.head_index == 2
+    for expected_index in (3, 4):
+        update_job(archive, job)
+        assert archive.state.job_index == expected_index
+    assert load_committed_job(archive).task.create_problem("fleet", INDEXES, INDEXES).days.prices.max() == 0.9
+
+
+def test_update_names_an_event_after_the_last_day(tmp_path, caplog):
+    job = create_file_job(tmp_path / "inputs")
+    archive = create_archive(job)
+    with (tmp_path / "inputs" / "events.csv").open("a") as file:
+        file.write("2026-07-12 16:00,2026-07-12 19:00\n")
+    update_job(archive, job)
+    assert "1 events after last_day=2026-07-11, such as start='2026-07-12 16:00'" in caplog.text
+
+
+def test_cold_weather_is_refused_only_if_it_is_new_to_a_policy_that_only_cools(monkeypatch):
+    job = load_scenario(EXAMPLES / "own_calendar" / "scenario.toml").job
+    archives = [create_archive(job), create_archive(replace(job, environment=JOB.environment))]
+    monkeypatch.setattr(Calendar, "needs_heating", True)
+    update_job(archives[0], job)
+    with pytest.raises(InputError, match="only cools"):
+        update_job(archives[1], job)
+
+
+@pytest.mark.parametrize(
+    ("request_type", "release", "is_refused"),
+    [
+        (api.ConfigureTraining, UNREPORTED_RELEASE, True),
+        (api.UpdateJob, "0.5.0", True),
+        (api.AddJobPart, "0.5.3", True),
+        (api.UpdateJob, "0.10.0", False),
+        (api.UpdateJob, "", False),
+        (api.SetRollout, "0.5.0", False),
+        (api.RevokeDevices, UNREPORTED_RELEASE, False),
+    ],
+)
+def test_write_is_refused_while_a_replica_would_misread_it(request_type, release, is_refused):
+    with pytest.raises(InputError, match=f"b runs release {release}") if is_refused else nullcontext():
+        check_releases(request_type, {"a": __version__, "b": release})
 
 
 def test_reward_and_exploration_change_the_device_settings_but_not_the_fingerprint():

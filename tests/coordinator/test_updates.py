@@ -47,7 +47,7 @@ def test_old_fetches_do_not_evict_the_updates_of_online_agents():
     parts = [source.list_parts(fetch)[0] for fetch in fetches]
     for version in range(1, 300):
         for fetch in (Fetch(version), Fetch(version, version + 290)):
-            assert not source.is_routine(fetch)
+            assert not source.is_cached_fetch(fetch)
             source.list_parts(fetch)
-    assert all(map(source.is_routine, fetches))
+    assert all(map(source.is_cached_fetch, fetches))
     assert all(source.list_parts(fetch)[0] is part for fetch, part in zip(fetches, parts, strict=True))

@@ -36,9 +36,9 @@ def test_reader_sees_new_entries_after_refresh(tmp_path):
     reader = Archive(tmp_path / "archive.sqlite", read_only=True)
     coordinator.commit_versions(2)
     assert reader.state.version == 0
-    assert reader.refresh()
+    assert reader.refresh_state()
     assert reader.state == coordinator.state
-    assert not reader.refresh()
+    assert not reader.refresh_state()
 
 
 def test_altered_entry_breaks_the_chain_and_nothing_is_applied():

@@ -57,7 +57,7 @@ def _observe_rounds(archive: Archive, version_count: int) -> list[Commit]:
     first_round, last_version = archive.state.round_index, archive.state.version + version_count
 
     def has_last_version() -> bool:
-        archive.refresh()
+        archive.refresh_state()
         rounds = archive.iterate_rounds(first_round + len(commits))
         commits.extend(Commit(time.time(), body.pause_reason) for body in rounds)
         return archive.state.version >= last_version

@@ -79,7 +79,7 @@ async def _append_entry(log: CommitLog, index: int, entry: bytes) -> None:
 async def _wait_for_archives(archives: list[Archive], index: int) -> None:
     for archive in archives:
         while archive.head_index < index:
-            if not archive.refresh():
+            if not archive.refresh_state():
                 await asyncio.sleep(0.01)
 
 

@@ -149,10 +149,10 @@ class Gateway:
         for exchange in batch:
             self._responder.refuse_exchange(exchange, reason)
 
-    def is_routine(self, exchange: Exchange) -> bool:
+    def has_cached_answer(self, exchange: Exchange) -> bool:
         """Return False if the answer may have to rebuild old versions, which takes milliseconds."""
         fetch = exchange.request.fetch
-        return fetch is None or self._updates.is_routine(fetch)
+        return fetch is None or self._updates.is_cached_fetch(fetch)
 
     def answer_exchanges(self, batch: list[Exchange], now: float) -> None:
         for exchange in batch:
@@ -260,7 +260,7 @@ class Gateway:
         fetch = exchange.request.fetch
         if fetch is None or exchange.is_address_validated or exchange.session.is_revoked:
             return False
-        return self._updates.is_routine(fetch) and not may_send(
+        return self._updates.is_cached_fetch(fetch) and not may_send(
             exchange, self._updates.list_parts(fetch)[0].data
         )
 

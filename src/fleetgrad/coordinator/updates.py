@@ -9,9 +9,9 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
 
 RECENT_VERSION_COUNT = 256
-"""Updates from this many latest versions are routine, so the archive keeps those versions in memory."""
+"""Updates from this many latest versions are frequent, so those versions stay in memory."""
 _CACHED_PART_COUNT = 32_768
-"""Of updates that are not routine. Their size grows with the policy, so the limit counts parts."""
+"""Of updates from or to older versions. The limit counts parts, since updates grow with the policy."""
 _CACHED_BLOCK_COUNT = 16_384
 
 
@@ -20,9 +20,9 @@ class UpdateSource:
 
     def __init__(self, committed: CommittedState) -> None:
         self._committed = committed
-        self._get_routine_coefficients = lru_cache(RECENT_VERSION_COUNT + 1)(committed.get_coefficients)
-        self._routine_target_version = 0
-        self._routine_updates: dict[int, list[UpdatePart]] = {}
+        self._get_recent_coefficients = lru_cache(RECENT_VERSION_COUNT + 1)(committed.get_coefficients)
+        self._recent_target_version = 0
+        self._recent_updates: dict[int, list[UpdatePart]] = {}
         self._other_updates: OrderedDict[tuple[int, int], list[UpdatePart]] = OrderedDict()
         self._other_part_count = 0
         self._encoded_blocks: OrderedDict[tuple[int, bytes | None, bytes | None], bytes] = OrderedDict()
@@ -51,12 +51,12 @@ class UpdateSource:
             for part_index, chunk in enumerate(chunks)
         ]
 
-    def _get_routine_parts(self, base_version: int, head_version: int) -> list[UpdatePart]:
-        if head_version != self._routine_target_version:
-            self._routine_target_version, self._routine_updates = head_version, {}
-        if base_version not in self._routine_updates:
-            self._routine_updates[base_version] = self._create_parts(base_version, head_version)
-        return self._routine_updates[base_version]
+    def _get_recent_parts(self, base_version: int, head_version: int) -> list[UpdatePart]:
+        if head_version != self._recent_target_version:
+            self._recent_target_version, self._recent_updates = head_version, {}
+        if base_version not in self._recent_updates:
+            self._recent_updates[base_version] = self._create_parts(base_version, head_version)
+        return self._recent_updates[base_version]
 
     def _get_parts(self, base_version: int, target_version: int) -> list[UpdatePart]:
         key = (base_version, target_version)
@@ -69,27 +69,27 @@ class UpdateSource:
         self._other_updates[key] = parts
         return parts
 
-    def _is_routine_version(self, version: int) -> bool:
+    def _is_recent_version(self, version: int) -> bool:
         return version == 0 or version > self._committed.state.version - RECENT_VERSION_COUNT
 
     def _get_coefficients(self, version: int) -> Coefficients:
-        if self._is_routine_version(version):
-            return self._get_routine_coefficients(version)
+        if self._is_recent_version(version):
+            return self._get_recent_coefficients(version)
         return self._committed.get_coefficients(version)
 
     def _get_head_parts(self, base_version: int) -> list[UpdatePart]:
         head_version = self._committed.state.version
-        if self._is_routine_version(base_version):
-            return self._get_routine_parts(base_version if base_version <= head_version else 0, head_version)
+        if self._is_recent_version(base_version):
+            return self._get_recent_parts(base_version if base_version <= head_version else 0, head_version)
         return self._get_parts(base_version, head_version)
 
-    def is_routine(self, fetch: Fetch) -> bool:
+    def is_cached_fetch(self, fetch: Fetch) -> bool:
         """Return whether `fetch` asks for one of the few updates to the head that online agents need.
 
         These have caches of their own, so no choice of versions by other devices makes them expensive.
         """
         has_old_target = LATEST_VERSION < fetch.target_version < self._committed.state.version
-        return not has_old_target and self._is_routine_version(fetch.base_version)
+        return not has_old_target and self._is_recent_version(fetch.base_version)
 
     def list_parts(self, fetch: Fetch) -> list[UpdatePart]:
         """Return the requested parts. If there are none, return the first parts of the update to the head."""

@@ -25,7 +25,7 @@ class ArchiveFollower:
         return self.archive.state
 
     def refresh_state(self) -> None:
-        if self.archive.refresh():
+        if self.archive.refresh_state():
             self.clock.observe_state(self.state, time.monotonic(), time.time())
             self.on_change()
 

@@ -78,7 +78,7 @@ class VirtualWorker:
 
     def open_round(self, open_time: float, close_time: float, lookahead_time: float) -> list[RoutedJob]:
         """Run every member until it needs a gradient: to `close_time`, and if it can, to `lookahead_time`."""
-        self._archive.refresh()
+        self._archive.refresh_state()
         self._due_results, self._early_results = self._early_results, []
         self._close_time = close_time
         gateway = self._get_gateway(open_time)

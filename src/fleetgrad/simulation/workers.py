@@ -38,6 +38,8 @@ def _serve_calls(connection: Connection, factory: Callable[..., object], argumen
         return  # the parent is gone
     except FleetgradError as error:
         connection.send((FleetgradError(str(error)), None))
+    except MemoryError:
+        connection.send((MemoryError(), None))
     except Exception:
         connection.send((RuntimeError(f"a worker failed:\n{traceback.format_exc()}"), None))
 

@@ -1,6 +1,6 @@
 """One replica's permanent copy of the log, with the indexes that answer agents.
 
-One process writes it. Others open it read-only and call `refresh`. Use an instance from one thread at a time.
+One process writes it. Others open it read-only and call `refresh_state`. An instance is not thread-safe.
 A read returns what the log holds or raises `DamagedArchiveError`, even if a row changes on disk.
 """
 
@@ -45,12 +45,12 @@ class Archive:
         self.decisions = DecisionStore(database, self.entries)
         self._quarantine = QuarantineStore(self.entries)
         self._policy_store: PolicyStore | None = None
-        self.refresh()
+        self.refresh_state()
 
     def close(self) -> None:
         self.connection.close()
 
-    def refresh(self) -> bool:
+    def refresh_state(self) -> bool:
         """Load the writer's latest state. Return True if it is newer."""
         return self.entries.refresh_state()
 

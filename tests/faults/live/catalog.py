@@ -265,7 +265,7 @@ def _measure_fleet_rate(injector: Injector, fleet_indexes: set[int]) -> float:
         first_round = archive.state.round_index
         last_round = first_round + _FLOOD_ROUND_COUNT
         wait_until(
-            lambda: archive.refresh() and archive.state.round_index >= last_round, f"round={last_round}"
+            lambda: archive.refresh_state() and archive.state.round_index >= last_round, f"round={last_round}"
         )
         return statistics.mean(
             sum(

@@ -1,5 +1,6 @@
 """Reading demand-response events."""
 
+import logging
 import re
 from pathlib import Path
 
@@ -24,6 +25,8 @@ _SCHEMA = Schema(
 )
 _CANCELLED_PATTERN = re.compile("cancell?ed|withdrawn", re.IGNORECASE)
 _ACTIVE_PATTERN = re.compile("|active|called|completed?|confirmed|dispatched|scheduled", re.IGNORECASE)
+
+logger = logging.getLogger(__name__)
 
 
 def _drop_cancelled_events(table: Table, column: str) -> Table:
@@ -53,6 +56,14 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> Events:
     times.require_exact_starts(intervals, is_used)
     if 0 < row_count == len(starts) and not is_used.any():
         raise InputError(f"{table.path}: none of its {row_count} events lies between first_day and last_day")
+    if len(late_indexes := np.flatnonzero(starts >= hour_starts.max() + HOUR_SECONDS)):
+        logger.warning(
+            "%s: training ignores the %d events after last_day=%s, such as start=%r",
+            table.path,
+            len(late_indexes),
+            config.last_day,
+            table.columns[roles["start"]][int(late_indexes[0])],
+        )
     announcements = np.full(len(starts), -np.inf)
     if "announced" in roles:
         rows = [index for index, text in enumerate(table.columns[roles["announced"]]) if text]

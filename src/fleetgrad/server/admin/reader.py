@@ -35,7 +35,7 @@ class ArchiveReader:
             archive: Archive = self._thread_state.archive
             with archive.connection:
                 archive.connection.execute("BEGIN")
-                archive.refresh()
+                archive.refresh_state()
                 try:
                     return query(archive, *arguments, **keyword_arguments)
                 finally:

@@ -1,6 +1,7 @@
 """The evaluated return of committed versions, on few episodes, for monitoring."""
 
 import bisect
+import gc
 import logging
 import math
 import threading
@@ -66,18 +67,19 @@ class ReturnEvaluator:
                 logger.exception("cannot evaluate the policy")
                 self.points, self.thermostat_return = [], None
                 time.sleep(_RETRY_SECONDS)
+            gc.collect()  # the previous job's environment may have reference cycles
 
     def _serve_requests(self, archive: Archive) -> None:
         """Return when the job changes. Every version is then evaluated again, on the new job."""
         self.points, self.thermostat_return = [], None
-        archive.refresh()
+        archive.refresh_state()
         job_index = archive.state.job_index
         _, _, task, basis = load_job(read_job(archive), archive.state.spec)
         episodes = np.arange(EPISODE_COUNT)
         self.thermostat_return = float(task.compute_baseline_returns(episodes, episodes)["thermostat"].mean())
         returns: dict[int, float] = {}
         while self._is_requested.wait():
-            archive.refresh()
+            archive.refresh_state()
             if archive.state.job_index != job_index:
                 return
             self._is_requested.clear()

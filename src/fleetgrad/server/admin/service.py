@@ -17,8 +17,8 @@ from fleetgrad.server.admin.key_history import KeyHistory
 from fleetgrad.server.admin.log_queries import answer_log_query
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
-from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
 from fleetgrad.server.admin.releases import MIN_RELEASES, check_releases
+from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower

@@ -47,7 +47,11 @@ class Archiver:
         self.log = CommitLog(create_local_etcd_client(config, session))
         self.peers = create_peer_clients(config, session)
         self.status = ArchiveStatus(
-            archive.head_index, archive.head_hash, 0, config.archive_path.stat().st_ino, format_version=ARCHIVE_FORMAT_VERSION
+            archive.head_index,
+            archive.head_hash,
+            0,
+            config.archive_path.stat().st_ino,
+            format_version=ARCHIVE_FORMAT_VERSION,
         )
         self._config = config
         self._rejected_index = 0

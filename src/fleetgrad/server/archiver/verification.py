@@ -35,7 +35,7 @@ def verify_archive(path: Path, is_complete: bool = True) -> None:
     """
     with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
         archive.connection.execute("BEGIN")
-        archive.refresh()
+        archive.refresh_state()
         if damage := _find_damage(archive, is_complete):
             raise DamagedArchiveError(f"the archive {path} is damaged: {damage}")
 

@@ -126,7 +126,7 @@ class GatewayService:
             return
         async for exchange in iterate_in_slices(batch):
             now = self._get_fleet_time()
-            if self._gateway.is_routine(exchange) and not has_exceeded_share(exchange.session, now):
+            if self._gateway.has_cached_answer(exchange) and not has_exceeded_share(exchange.session, now):
                 charge_immediate_answer(exchange.session, self._answer_exchange(exchange), now)
             else:
                 self._queue.add_exchange(exchange, now)

@@ -1,6 +1,7 @@
 """The learner of the committed job. A replica that cannot reproduce that job never steps."""
 
 import asyncio
+import gc
 import hashlib
 import logging
 import os
@@ -46,9 +47,11 @@ class JobLearner:
 
     def _load_learner(self) -> Learner:
         with self._lock:
-            self._archive.refresh()
+            self._archive.refresh_state()
             state = self._archive.state
             if self._learner is None or self._job_index != state.job_index:
+                self._learner = None
+                gc.collect()  # an environment may have reference cycles, and full collections are rare
                 job = load_job(read_job(self._archive), state.spec)
                 self._learner = create_learner(job.config.learning, job.basis, job.task, self._seed)
                 self._job_index = state.job_index

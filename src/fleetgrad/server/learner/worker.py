@@ -87,7 +87,7 @@ class StepWorker:
             self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
 
     def _prepare_step(self) -> None:
-        self._archive.refresh()
+        self._archive.refresh_state()
         self._learner.prepare_step(create_step_context(self._archive))
         self._last_preparation_seconds = time.monotonic() - self._preparation_start_time
 
@@ -99,5 +99,5 @@ class StepWorker:
         return await asyncio.wrap_future(self._executor.submit(self._resume_commit, commit, action_result))
 
     def _resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
-        self._archive.refresh()
+        self._archive.refresh_state()
         return resume_commit(commit, action_result)

@@ -22,7 +22,7 @@ class RaftProgress(msgspec.Struct, frozen=True):
     term: int = 0
     commit_index: int = 0
 
-    def merge(self, other: "RaftProgress") -> "RaftProgress":
+    def compute_maximum(self, other: "RaftProgress") -> "RaftProgress":
         return RaftProgress(max(self.term, other.term), max(self.commit_index, other.commit_index))
 
 

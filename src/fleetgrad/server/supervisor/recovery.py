@@ -38,7 +38,7 @@ def merge_progress(reports: Sequence[ReplicaReport]) -> dict[str, RaftProgress]:
                 (report.name, RaftProgress(report.position.term, report.position.commit_index))
             )
         for name, progress in observations:
-            merged[name] = progress.merge(merged.get(name, progress))
+            merged[name] = progress.compute_maximum(merged.get(name, progress))
     return merged
 
 
@@ -81,7 +81,9 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_cou
     if not defect:
         return StartDecision(Action.RESUME, "the etcd directory agrees with every record")
     progress = merge_progress(reports)
-    if own.name not in progress and any(own.marker.disk_id in r.marker.initial_member_disk_ids for r in reports):
+    if own.name not in progress and any(
+        own.marker.disk_id in r.marker.initial_member_disk_ids for r in reports
+    ):
         return StartDecision(Action.CREATE, "this disk is an initial member")
     if any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers):
         # A replaced machine that returns must not evict its replacement.
