@@ -15,6 +15,7 @@ from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_inputs import convert_plan
 from fleetgrad.estimation.building_model.fitting import create_nameplate_models
 from fleetgrad.estimation.day_records import DayRecord
 from fleetgrad.estimation.own_building import Reward
@@ -79,7 +80,7 @@ def test_observations_from_the_log_are_those_of_the_task():
     episodes = TASK.start_episodes("fleet", np.array([0]), np.array([day]))
     temperature = episodes.problem.initial_state[0, 0]
     for hour in range(24):
-        record.apply_plan(building.read_plan(hour), hour)
+        record.apply_plan(convert_plan(building.read_plan(hour)), hour)
         record.start_temperatures[hour] = temperature
         record.measured_outdoor_temperatures[hour] = building.read_sensors(hour).outdoor_temperature
         observations = record.compute_observations(building.nameplate, hour)
@@ -191,7 +192,7 @@ def test_controller_heats_and_cools_within_its_limits(tmp_path):
     assert min(Readings(*np.max(readings, axis=0))[2:]) > 0
     assert controller.provide_gradient(SimpleNamespace(policy=policy)).values.any()
     building.read_occupant_setpoint = lambda: 30.0
-    assert run_hour(building, controller, policy, 23).heating >= 29
+    assert run_hour(building, controller, policy, 23).cooling == 30
     with pytest.raises(InputError, match="heating_capacity=None"):
         nameplate = replace(building.nameplate, heating_capacity=None)
         BuildingController(basis, nameplate, tmp_path, min_setpoint=low, max_setpoint=high)
@@ -208,13 +209,8 @@ def test_controller_trains_on_winter_days_in_summer_but_rates_only_logged_ones(t
     assert not controller.task.create_problem(seeds).days.is_heating.any()
 
 
-def test_invalid_input_names_the_cause(tmp_path):
+def test_invalid_nameplate_names_the_cause(tmp_path):
     site = Site(tmp_path)
-    plan, readings = site.building.read_plan(0), Readings(24, 30, 0)
-    with pytest.raises(InputError, match=r"prices=.*expected 24 values"):
-        site.controller.choose_setpoint(None, plan._replace(prices=[0.1]), 0, readings)
-    with pytest.raises(InputError, match="hour=24"):
-        site.controller.choose_setpoint(None, plan, 24, readings)
     site.building.nameplate = replace(site.building.nameplate, floor_area=0)
     with pytest.raises(InputError, match=r"nameplate.floor_area=0"):
         site.restart_controller()

@@ -2,36 +2,32 @@
 
 import logging
 import math
-from base64 import b64decode, b64encode
 from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
+from typing import get_args
 
 import numpy as np
 
+from fleetgrad.agent.building_log import DayLog
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
 from fleetgrad.agent.sources import Gradient, TaskSource
-from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.agent.submitter import GradientRequest
-from fleetgrad.agent.thermostat import Origin, Thermostat
-from fleetgrad.arrays import FloatArray
+from fleetgrad.agent.thermostat import OVERRIDE_RANGE
 from fleetgrad.errors import InputError
-from fleetgrad.estimation.building_model.baselines import (
-    Schedule,
-    plan_schedule_actions,
-    plan_tuned_precooling,
+from fleetgrad.estimation.building_inputs import (
+    DayPlan,
+    Readings,
+    convert_number,
+    convert_plan,
+    convert_readings,
+    convert_time,
 )
+from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
 from fleetgrad.estimation.building_model.population import Nameplate
-from fleetgrad.estimation.building_model.problem import MIN_DEADBAND, SETPOINT_RANGE, compute_setpoints
-from fleetgrad.estimation.day_records import (
-    DayPlan,
-    DayRecord,
-    Readings,
-    create_days,
-    stack_values,
-)
+from fleetgrad.estimation.day_records import DayRecord, create_days, stack_values
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.estimation.own_building import OwnBuildingTask, Reward
 from fleetgrad.estimation.version_check import (
@@ -42,25 +38,20 @@ from fleetgrad.estimation.version_check import (
     rate_schedule,
 )
 from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.network import select_actions
-from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import DeviceFault
 
-__all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints"]
+__all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints", "Switch"]
 
-LOG_DAY_COUNT = 28
 _EPISODE_COUNT = 4
+_MAX_FORECAST_ERROR = 20.0  # K from the measured outdoor temperature
+_BALANCE_TEMPERATURE = 15.0  # °C outdoors, below which a building without a forecast or a log heats
+_DISABLED_SETPOINT = 100.0
+"""In °C. The log has this cooling setpoint, or its negative for heating, while the switch excludes it."""
+_RECOVERABLE_FAULTS = (DeviceFault.INVALID_PLAN, DeviceFault.STORAGE)
+"""A policy still acts under these, if the day's plan could be completed."""
 
 logger = logging.getLogger(__name__)
-
-
-class Setpoints(NamedTuple):
-    """In °C. Cool above `cooling` and heat below `heating`, which is None if the fleet only cools."""
-
-    cooling: float
-    heating: float | None
-    origin: Origin
 
 
 def _convert_nameplate(nameplate: Nameplate, has_heating: bool) -> Nameplate:
@@ -85,7 +76,9 @@ class BuildingController:
         nameplate: With one positive number in each field. Those for heating apply if the fleet heats.
         state_directory: Keeps the log and the best version. It may be that of `AgentRuntime`.
         min_setpoint, max_setpoint: Comfort limits in °C, which no policy or schedule can override.
-        schedule: The fallback. It should be the job's `policy.initial_schedule`.
+        own_setpoints: The occupant's (heating, cooling) setpoints in °C, which hold while no policy acts.
+            By default, the day's mode holds `nameplate.preferred_temperature`.
+        schedule: Runs in place of `own_setpoints`, for a fleet that already has a schedule.
     """
 
     def __init__(
@@ -96,97 +89,80 @@ class BuildingController:
         *,
         min_setpoint: float,
         max_setpoint: float,
-        schedule: Schedule = plan_tuned_precooling,
+        own_setpoints: tuple[float, float] | None = None,
+        schedule: Schedule | None = None,
     ) -> None:
-        has_heating = basis.spec.observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA)
-        self._basis, self._nameplate, self._schedule = (
-            basis,
-            _convert_nameplate(nameplate, has_heating),
-            schedule,
-        )
-        preferred, deadband = self._nameplate.preferred_temperature.item(), MIN_DEADBAND * has_heating
-        if not min_setpoint + deadband <= preferred <= max_setpoint - deadband:
-            raise InputError(
-                f"min_setpoint={min_setpoint} and max_setpoint={max_setpoint} must be at least {deadband} K "
-                f"below and above nameplate.preferred_temperature={preferred}"
-            )
-        self._cooling_thermostat = Thermostat(
-            preferred, min_setpoint + deadband, max_setpoint, SETPOINT_RANGE
-        )
-        self._heating_thermostat = Thermostat(
-            preferred, min_setpoint, max_setpoint - deadband, -SETPOINT_RANGE
-        )
-        self._store = FileStore(state_directory)
-        documents = filter(None, (self._store.read(f"day-{index}") for index in range(LOG_DAY_COUNT)))
-        self._records = {record.ordinal: record for record in map(DayRecord.from_document, documents)}
-        self._best_policy = self._read_best_policy()
-        self._fitted_ordinal: int | None = None
+        self._has_heating = basis.spec.observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA)
+        self._basis, self._schedule = basis, schedule
+        self._nameplate = _convert_nameplate(nameplate, self._has_heating)
+        self._rules = SetpointRules(self._nameplate, min_setpoint, max_setpoint, own_setpoints)
+        self._records = DayLog(state_directory, self._nameplate)
+        self._best_policy = self._records.read_best_policy(basis.spec)
+        self._fitted_day: DayRecord | None = None
         self._model_fault = DeviceFault.NONE
         self.fault = DeviceFault.NONE
-        """Unless it is NONE, the controller withholds its gradients and runs its schedule."""
+        """Of the last call. Unless it is NONE, the controller withholds its gradients."""
         self.task: OwnBuildingTask | None = None
         """The current model. It is replaced, never changed, because the agent's thread reads it."""
         self.acting_version: int | None = None
-        """The version that chose the last action, or None if the schedule did."""
+        """The version that chose the last action, if any did."""
 
     def choose_setpoint(
         self,
         policy: Policy | None,
-        plan: DayPlan,
+        plan: DayPlan | None,
         hour: int,
-        readings: Readings,
+        readings: Readings | None,
         occupant_setpoint: float | None = None,
+        switch: Switch = "auto",
     ) -> Setpoints:
-        """Log the readings, and return the setpoints for `hour`. A repeated call replaces the setpoints."""
-        if hour not in range(HOUR_COUNT):
-            raise InputError(f"hour={hour} is not an integer from 0 to {HOUR_COUNT - 1}")
-        ordinal = plan.date.toordinal()
-        today = self._records.get(ordinal) or DayRecord(ordinal)
-        today.apply_plan(plan, hour)
-        today.select_mode(self._nameplate)
-        action = plan_schedule_actions(self._schedule, create_days([today]))[hour]
-        self._records[ordinal] = today
-        readings = readings.discard_invalid_values()
-        if math.isnan(today.setpoints[hour]):
-            self._record_readings(today, hour, readings)
-        if ordinal != self._fitted_ordinal:
-            self._start_day(today)
+        """Log the readings, and return the setpoints for `hour` of the local clock.
+
+        It raises for no input: invalid input sets `fault`. A repeated call replaces the hour's setpoints.
+
+        Args:
+            occupant_setpoint: The wall panel's temperature in °C while the occupant overrides.
+            switch: The position of the thermostat's heat/cool/off switch.
+        """
+        faults: list[DeviceFault] = []
+        readings, override = convert_readings(readings), convert_number(occupant_setpoint, *OVERRIDE_RANGE)
+        if not isinstance(switch, str) or switch not in get_args(Switch):
+            switch = "auto"
+            faults.append(DeviceFault.INVALID_SENSOR)
         ratios = (readings.load_ratio, readings.heating_ratio, readings.backup_ratio)
-        is_readable = math.isfinite(today.start_temperatures[hour] + sum(ratios))
-        self._set_fault(self._model_fault if is_readable else DeviceFault.INVALID_SENSOR)
+        has_override = not math.isnan(convert_number(occupant_setpoint, -math.inf, math.inf))
+        if math.isnan(readings.indoor_temperature + sum(ratios)) or (has_override and math.isnan(override)):
+            faults.append(DeviceFault.INVALID_SENSOR)
 
-        acting_policy = self._choose_policy(policy) if policy and policy.may_act and not self.fault else None
-        self.acting_version = acting_policy.version if acting_policy else None
-        if acting_policy:
-            parameters = self._basis.reconstruct(acting_policy.coefficients)
-            observations = today.compute_observations(self._nameplate, hour)
-            action = np.asarray(select_actions(self._basis.spec, parameters, observations), np.float64)
-        setpoints = self._limit_setpoints(today.is_heating, action, occupant_setpoint)
-        if setpoints.origin == "policy" and not acting_policy:
-            setpoints = setpoints._replace(origin="fallback")
-        today.setpoints[hour], today.heating_setpoints[hour] = setpoints.cooling, setpoints.heating
-        self._save_record(today)
+        today = setpoints = self.acting_version = None
+        try:
+            with np.errstate(all="ignore"):
+                if (time := convert_time(plan, hour)) is None or not (today := self._records.open_day(time)):
+                    faults.append(DeviceFault.INVALID_CLOCK)
+                else:
+                    hour = time % HOUR_COUNT
+                    faults += self._record_inputs(today, hour, plan, readings, switch)
+                    is_free = math.isnan(override) and switch != "off"
+                    may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
+                    setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
+        except Exception:  # neither a policy, a schedule nor the log may leave the building without setpoints
+            logger.exception("holding the occupant's own setpoints")
+            faults.append(DeviceFault.OTHER)
+
+        is_heating = self._select_mode(readings, switch)
+        if not math.isnan(override):
+            setpoints = self._rules.convert_override(override, is_heating, switch)
+        elif setpoints is None:
+            setpoints = self._rules.get_own_setpoints(is_heating)
+        setpoints = self._rules.apply_interlock(setpoints, is_heating, readings.indoor_temperature)
+        if today:
+            today.setpoints[hour] = setpoints.cooling if switch in ("auto", "cool") else _DISABLED_SETPOINT
+            today.heating_setpoints[hour] = (
+                setpoints.heating if switch in ("auto", "heat") else -_DISABLED_SETPOINT
+            )
+            self._records.save_day(today)
+        self._set_fault([*faults, self._records.fault][0])
         return setpoints
-
-    def _limit_setpoints(
-        self, is_heating: bool | None, action: FloatArray, occupant_setpoint: float | None
-    ) -> Setpoints:
-        thermostat = self._heating_thermostat if is_heating else self._cooling_thermostat
-        temperature, origin = thermostat.choose_setpoint(action, occupant_setpoint)
-        if is_heating is None:
-            return Setpoints(temperature, None, origin)
-        if origin == "occupant":  # the override applies in both directions, whatever the day's mode
-            cooling_setpoint = temperature + MIN_DEADBAND * is_heating
-            return Setpoints(cooling_setpoint, cooling_setpoint - MIN_DEADBAND, origin)
-        preferred = self._nameplate.preferred_temperature
-        limited_action = (temperature - preferred) / thermostat.action_range
-        cooling, heating = compute_setpoints(preferred, np.array([is_heating]), limited_action)
-        assert heating is not None
-        return Setpoints(
-            min(cooling.item(), self._cooling_thermostat.max_setpoint),
-            max(heating.item(), self._heating_thermostat.min_setpoint),
-            origin,
-        )
 
     def provide_gradient(self, request: GradientRequest) -> Gradient | None:
         """Train on the latest version, whichever version acts."""
@@ -200,41 +176,65 @@ class BuildingController:
         weights = policy.settings.reward_weights if policy.settings else ()
         return replace(self.task, reward=Reward(*weights[: len(Reward._fields)]))
 
-    def _record_readings(self, today: DayRecord, hour: int, readings: Readings) -> None:
-        today.start_temperatures[hour] = readings.indoor_temperature
-        today.measured_outdoor_temperatures[hour] = readings.outdoor_temperature
-        record = today if hour else self._records.get(today.ordinal - 1)
-        if record and math.isfinite(record.setpoints[hour - 1]):
-            record.end_temperatures[hour - 1] = readings.indoor_temperature
-            outdoor_temperature = create_days([record]).weather.temperature[hour - 1]
-            record.load_ratios[hour - 1] = readings.compute_net_load_ratio(
-                self._nameplate, outdoor_temperature
-            )
-            record.power[hour - 1] = readings.power
-            if record is not today:
-                self._save_record(record)
+    def _record_inputs(
+        self, today: DayRecord, hour: int, plan: DayPlan | None, readings: Readings, switch: Switch
+    ) -> list[DeviceFault]:
+        """Log the inputs, refit the model on a new day, and return the faults of both."""
+        arrays = convert_plan(plan)
+        if abs(arrays["outdoor_temperatures"][hour] - readings.outdoor_temperature) > _MAX_FORECAST_ERROR:
+            arrays["outdoor_temperatures"][:] = np.nan
+        today.apply_plan(arrays, hour)
+        if self._has_heating and switch in ("heat", "cool"):
+            today.is_heating = switch == "heat"
+        today.select_mode(self._nameplate)
+        self._records.record_readings(hour, readings)
+        if today is not self._fitted_day and today.has_plan:
+            self._start_day(today)
+        is_plan_valid = np.isfinite(list(arrays.values())).all()
+        return [self._model_fault] * bool(self._model_fault) + [DeviceFault.INVALID_PLAN] * (
+            not is_plan_valid
+        )
 
     def _start_day(self, today: DayRecord) -> None:
         """Refit the model to the earlier days, and save the best version."""
-        ordinals = range(today.ordinal - LOG_DAY_COUNT + 1, today.ordinal + 1)
-        self._records = {ordinal: self._records[ordinal] for ordinal in ordinals if ordinal in self._records}
-        records = list(self._records.values())
+        records = [record for record in self._records if record.has_plan]
         models, self._model_fault = fit_and_diagnose(self._nameplate, records[:-1])
         if len(records) > 1:
-            self._save_record(records[-2])
+            self._records.save_day(records[-2])
         temperatures = stack_values(records, "start_temperatures")[0]
         self.task = OwnBuildingTask(self._nameplate, models, create_days(records), temperatures, Reward())
-        self._fitted_ordinal = today.ordinal
-        if best := self._best_policy:
-            update = b64encode(encode_update(best.coefficients.blocks)).decode()
-            fingerprint = self._basis.spec.fingerprint.hex()
-            self._save_document(
-                "best-policy", {"spec": fingerprint, "version": best.version, "update": update}
-            )
+        self._fitted_day = today
+        if self._best_policy:
+            self._records.save_best_policy(self._basis.spec, self._best_policy)
+
+    def _select_mode(self, readings: Readings, switch: Switch) -> bool:
+        """Return whether to heat: by the switch, or else by the latest forecast, or else by the sensor."""
+        if not self._has_heating or switch in ("heat", "cool"):
+            return self._has_heating and switch == "heat"
+        modes = [record.is_heating for record in list(self._records)[-2:] if record.is_heating is not None]
+        if modes and self._records.is_current:
+            return modes[-1]
+        return readings.outdoor_temperature < _BALANCE_TEMPERATURE
+
+    def _plan_setpoints(self, policy: Policy | None, today: DayRecord, hour: int) -> Setpoints | None:
+        """Return the setpoints of a version or of the schedule, or None if neither acts."""
+        if not today.has_plan:
+            return None
+        if policy and policy.may_act and (acting_policy := self._choose_policy(policy)):
+            parameters = self._basis.reconstruct(acting_policy.coefficients)
+            observations = today.compute_observations(self._nameplate, hour)
+            action = select_actions(self._basis.spec, parameters, observations).item()
+            setpoints = self._rules.convert_action(action, bool(today.is_heating), "policy")
+            self.acting_version = acting_policy.version
+            return setpoints
+        if self._schedule is None:
+            return None
+        action = plan_schedule_actions(self._schedule, create_days([today]))[hour].item()
+        return self._rules.convert_action(action, bool(today.is_heating), "fallback")
 
     def _set_fault(self, fault: DeviceFault) -> None:
         if fault and fault != self.fault:
-            logger.error("withholding gradients and running the schedule: fault=%s", fault.name)
+            logger.error("withholding gradients: fault=%s", fault.name)
         self.fault = fault
 
     def _choose_policy(self, latest: Policy) -> Policy | None:
@@ -249,23 +249,8 @@ class BuildingController:
             else -math.inf
             for policy in (best, latest)
         )
-        choice = choose_controller(rate_schedule(problem, self._schedule).item(), best_rating, latest_rating)
+        schedule = self._schedule or self._rules.plan_own_actions
+        choice = choose_controller(rate_schedule(problem, schedule).item(), best_rating, latest_rating)
         if choice == Choice.LATEST_VERSION and latest_rating > best_rating:
             self._best_policy = latest
         return (None, best, latest)[choice]
-
-    def _read_best_policy(self) -> Policy | None:
-        spec, document = self._basis.spec, self._store.read("best-policy")
-        if not document or document["spec"] != spec.fingerprint.hex():
-            return None
-        blocks = decode_update(b64decode(document["update"]), spec.block_size, spec.block_count)
-        return Policy(document["version"], Coefficients(spec.block_size).add_deltas(blocks))
-
-    def _save_record(self, record: DayRecord) -> None:
-        self._save_document(f"day-{record.ordinal % LOG_DAY_COUNT}", record.to_document())
-
-    def _save_document(self, name: str, document: Document) -> None:
-        try:
-            self._store.write(name, document)
-        except OSError:  # a full disk must not leave the building without a setpoint
-            logger.exception("cannot save name=%r; it stays in memory", name)

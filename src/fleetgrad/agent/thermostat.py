@@ -10,6 +10,8 @@ from fleetgrad.errors import InputError
 from fleetgrad.policy.heads import SampleArray
 
 Origin = Literal["occupant", "policy", "comfort_limit", "fallback"]
+OVERRIDE_RANGE = (4.0, 38.0)
+"""In °C. No wall panel goes further, so any other override is a failed reading."""
 
 
 class Setpoint(NamedTuple):
@@ -35,7 +37,7 @@ class Thermostat:
 
     def choose_setpoint(self, action: SampleArray | None, occupant_setpoint: float | None = None) -> Setpoint:
         """Obey the occupant; otherwise limit `action`, from `Actor.select_action`; otherwise fall back."""
-        if occupant_setpoint is not None and math.isfinite(occupant_setpoint):
+        if occupant_setpoint is not None and OVERRIDE_RANGE[0] <= occupant_setpoint <= OVERRIDE_RANGE[1]:
             return Setpoint(occupant_setpoint, "occupant")
         if action is None or not np.isfinite(action).all():
             return Setpoint(self.preferred_temperature, "fallback")

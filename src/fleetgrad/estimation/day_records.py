@@ -1,71 +1,21 @@
 """What a building's controller knows and records about each day."""
 
-import datetime
-import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
-from typing import Any, NamedTuple, Self
+from typing import Any, Self
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_inputs import PLAN_RANGES, Readings
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, Events, Weather, select_heating_days
 from fleetgrad.estimation.building_model.fitting import BuildingLog
 from fleetgrad.estimation.building_model.observations import Observer
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.thermal import compute_heating_limit
+from fleetgrad.protocol.messages import DeviceFault
 
-_PLAN_RANGES = {
-    "outdoor_temperatures": (-60, 60),
-    "irradiance": (0, 2),
-    "prices": (-1e6, 1e6),
-    "is_event": (0, 1),
-    "is_occupied": (0, 1),
-}
-_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4), (0, 2), (0, 2))
-
-
-class DayPlan(NamedTuple):
-    """The latest knowledge about today: 24 hourly values from local midnight in each array."""
-
-    date: datetime.date
-    outdoor_temperatures: ArrayLike  # °C, forecast
-    irradiance: ArrayLike  # kW/m², forecast
-    prices: ArrayLike  # currency units per kWh
-    is_event: ArrayLike
-    """True in the hours of the demand-response events that have been announced so far."""
-    is_occupied: ArrayLike
-
-
-class Readings(NamedTuple):
-    """Measurements at the start of an hour. A missing one is NaN."""
-
-    indoor_temperature: float  # °C
-    outdoor_temperature: float  # °C
-    load_ratio: float
-    """The past hour's cooling over the rated capacity. For one stage, it is about the share of run time."""
-    power: float = math.nan
-    """The past hour's mean electric power of the heat pump and its back-up, in kW, if they have a meter."""
-    heating_ratio: float = 0.0
-    """The heat pump's heating over its capacity in that weather. For one stage, the share of run time."""
-    backup_ratio: float = 0.0
-    """The resistance heater's output over its capacity."""
-
-    def compute_net_load_ratio(self, nameplate: Nameplate, outdoor_temperature: FloatArray) -> float:
-        """Return cooling minus heating, over the rated cooling capacity."""
-        heating = np.zeros(1)
-        if nameplate.heating_capacity is not None:
-            heating += self.heating_ratio * compute_heating_limit(nameplate, outdoor_temperature)
-        if nameplate.backup_capacity is not None:
-            heating += self.backup_ratio * nameplate.backup_capacity
-        return self.load_ratio - float((heating / nameplate.cooling_capacity).item())
-
-    def discard_invalid_values(self) -> "Readings":
-        """Return these readings with NaN in place of each value outside its physical range."""
-        values, (lows, highs) = np.array(self, np.float64), np.array(_READING_RANGES).T
-        return Readings(*np.where((lows <= values) & (values <= highs), values, np.nan).tolist())
+_MAX_FILLED_HOUR_COUNT = 3
 
 
 def _create_missing_hours() -> FloatArray:
@@ -78,6 +28,8 @@ class DayRecord:
 
     ordinal: int
     """The result of `datetime.date.toordinal`."""
+    sequence: int = 0
+    """Orders the log, whatever the clock does."""
     announcement_hour: int = HOUR_COUNT
     fault: int | None = None
     """A `DeviceFault`, once the day has been judged. The measurements of a faulty day are never used."""
@@ -104,24 +56,51 @@ class DayRecord:
 
     @classmethod
     def from_document(cls, document: dict[str, Any]) -> Self:
-        arrays: dict[str, Any] = {
-            name: np.array(value) for name, value in document.items() if isinstance(value, list)
-        }
-        return cls(**document | arrays)
+        """Raises `KeyError`, `TypeError` or `ValueError` unless `document` is a record."""
+        ordinal, fault, is_heating = int(document["ordinal"]), document["fault"], document.get("is_heating")
+        record = cls(
+            ordinal,
+            int(document.get("sequence", ordinal)),  # up to release 0.5.0, the date ordered the log
+            int(document["announcement_hour"]),
+            None if fault is None else DeviceFault(fault),
+            None if is_heating is None else bool(is_heating),
+        )
+        for name, values in vars(record).items():
+            if isinstance(values, np.ndarray) and name in document:
+                values[:] = np.array(document[name], np.float64).reshape(HOUR_COUNT)
+        return record
 
-    def apply_plan(self, plan: DayPlan, hour: int) -> None:
-        """Record what is known at `hour`. An invalid `plan` changes nothing."""
-        arrays = {name: np.array(getattr(plan, name), np.float64) for name in _PLAN_RANGES}
-        for name, (low, high) in _PLAN_RANGES.items():
-            values = arrays[name]
-            if values.shape != (HOUR_COUNT,) or not ((low <= values) & (values <= high)).all():
-                raise InputError(f"{name}={values}; expected {HOUR_COUNT} values from {low:g} to {high:g}")
-        vars(self).update(arrays)
-        if self.is_event.any():
+    @property
+    def has_plan(self) -> bool:
+        return all(np.isfinite(getattr(self, name)).all() for name in PLAN_RANGES)
+
+    @property
+    def latest_time(self) -> int:
+        """The latest hour that has setpoints, as a result of `convert_time`."""
+        return HOUR_COUNT * self.ordinal + int(np.flatnonzero(np.isfinite(self.setpoints)).max(initial=0))
+
+    def apply_plan(self, plan: Mapping[str, FloatArray], hour: int) -> None:
+        """Record a result of `convert_plan`. The day's earlier plans fill its gaps, or else nearby hours."""
+        for name, new_values in plan.items():
+            values = np.where(np.isnan(new_values), getattr(self, name), new_values)
+            is_nearly_complete = np.isnan(values).sum() <= _MAX_FILLED_HOUR_COUNT
+            setattr(self, name, _fill_gaps(values) if is_nearly_complete else values)
+        if (self.is_event > 0).any():
             self.announcement_hour = min(self.announcement_hour, hour)
 
+    def finish_hour(self, nameplate: Nameplate, hour: int, readings: Readings) -> None:
+        """Record the `readings` at the end of `hour`."""
+        heating = np.zeros(1)
+        if nameplate.heating_capacity is not None:
+            outdoor_temperature = create_days([self]).weather.temperature[hour]
+            heating += readings.heating_ratio * compute_heating_limit(nameplate, outdoor_temperature)
+        if nameplate.backup_capacity is not None:
+            heating += readings.backup_ratio * nameplate.backup_capacity
+        self.load_ratios[hour] = readings.load_ratio - (heating / nameplate.cooling_capacity).item()
+        self.end_temperatures[hour], self.power[hour] = readings.indoor_temperature, readings.power
+
     def select_mode(self, nameplate: Nameplate) -> None:
-        if self.is_heating is None:
+        if self.is_heating is None and self.has_plan:
             is_heating = select_heating_days(nameplate, create_days([self]).forecast)
             self.is_heating = None if is_heating is None else bool(is_heating[0])
 

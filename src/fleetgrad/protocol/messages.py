@@ -75,6 +75,13 @@ class DeviceFault(IntEnum):
     STUCK_ACTUATOR = 4
     IMPLAUSIBLE_MODEL = 5
     """No plausible model of the building fits the device's log."""
+    INVALID_PLAN = 6
+    """A forecast, price, event or occupancy value is missing or out of range."""
+    INVALID_CLOCK = 7
+    STORAGE = 8
+    """Stored state is damaged, or cannot be written."""
+    UNDERPERFORMING = 9
+    """Under the policy, measured discomfort or back-up energy was clearly worse than predicted."""
 
 
 @dataclass(frozen=True)

@@ -25,6 +25,7 @@ NOMINAL_CARNOT_FRACTION = 0.42
 _HEATING_RATING_TEMPERATURE = 8.0  # °C
 _HEATING_CAPACITY_SLOPE = 0.02  # per K outdoors
 _SUPPLY_TEMPERATURE = 45.0  # °C
+_MIN_CURVE_LIFT, _MAX_CURVE_LIFT = 15.0, 60.0  # K, the range for which the heating curve was published
 
 
 class Heater(NamedTuple):
@@ -102,14 +103,17 @@ def compute_heating_limit(nameplate: Nameplate, outdoor_temperature: FloatArray)
 
 
 def _create_heater(buildings: BuildingParameters, outdoor: FloatArray) -> Heater:
-    """The efficiency is the air-source curve of Staffell et al. (2012), scaled by the unit's quality."""
+    """The efficiency is the air-source curve of Staffell et al. (2012), scaled by the unit's quality.
+
+    Beyond the curve's range, it is inversely proportional to the lift, as the Carnot limit is.
+    """
     outdoor = _HEATING_RATING_TEMPERATURE + buildings.lift_sensitivity * (
         outdoor - _HEATING_RATING_TEMPERATURE
     )
-    lift = np.clip(_SUPPLY_TEMPERATURE - outdoor, 15, 75)
-    efficiency = (6.81 + lift * (0.00063 * lift - 0.121)) * (
-        buildings.carnot_fraction / NOMINAL_CARNOT_FRACTION
-    )
+    lift = np.maximum(_SUPPLY_TEMPERATURE - outdoor, _MIN_CURVE_LIFT)
+    curve_lift = np.minimum(lift, _MAX_CURVE_LIFT)
+    efficiency = (6.81 + curve_lift * (0.00063 * curve_lift - 0.121)) * (curve_lift / lift)
+    efficiency *= buildings.carnot_fraction / NOMINAL_CARNOT_FRACTION
     limit, backup = compute_heating_limit(buildings.nameplate, outdoor), buildings.nameplate.backup_capacity
     return Heater(limit, limit if backup is None else limit + backup, np.maximum(efficiency, 1.0))
 

@@ -1,0 +1,130 @@
+"""A controller's durable state: its latest days and its best version. No clock or disk failure raises."""
+
+import logging
+import math
+from base64 import b64decode, b64encode
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.store import Document, FileStore
+from fleetgrad.estimation.building_inputs import Readings
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.day_records import DayRecord
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.spec import PolicySpec
+from fleetgrad.policy.update_codec import decode_update, encode_update
+from fleetgrad.protocol.messages import DeviceFault
+
+LOG_DAY_COUNT = 28
+
+Value = TypeVar("Value")
+logger = logging.getLogger(__name__)
+
+
+def _get_file_name(sequence: int) -> str:
+    return f"day-{sequence % LOG_DAY_COUNT}"
+
+
+class DayLog:
+    """Days are kept in the order of their recording, so a wrong date removes none of them."""
+
+    def __init__(self, directory: Path, nameplate: Nameplate) -> None:
+        self._directory, self._nameplate = directory, nameplate
+        self.fault = DeviceFault.NONE
+        """STORAGE from a failed read or write until the next day that follows a logged hour."""
+        self._unconfirmed_time: int | None = None
+        self._has_recorded = False
+        names = map(_get_file_name, range(LOG_DAY_COUNT))
+        records = filter(None, (self._read_document(name, self._decode_day) for name in names))
+        self._records = sorted(records, key=lambda record: record.sequence)
+
+    def __len__(self) -> int:
+        return len(self._records)
+
+    def __iter__(self) -> Iterator[DayRecord]:
+        return iter(self._records)
+
+    @property
+    def is_current(self) -> bool:
+        """False while a jump of the clock is unconfirmed: the latest day may then be months old."""
+        return self._unconfirmed_time is None
+
+    def open_day(self, time: int) -> DayRecord | None:
+        """Return the record for a result of `convert_time`, or None if the clock has jumped.
+
+        A jump goes backwards, or further than the log is long. The call for the following hour confirms it.
+        """
+        latest = self._records[-1] if self._records else None
+        is_jump = latest and not 0 <= time - latest.latest_time <= LOG_DAY_COUNT * HOUR_COUNT
+        if is_jump and time - 1 != self._unconfirmed_time:
+            self._unconfirmed_time = time
+            return None
+        self._unconfirmed_time = None
+        if latest and not is_jump and latest.ordinal == time // HOUR_COUNT:
+            return latest
+        if self._has_recorded:
+            self.fault = DeviceFault.NONE
+        today = DayRecord(time // HOUR_COUNT, latest.sequence + 1 if latest else 0)
+        name = _get_file_name(today.sequence)
+        self._records = [*(record for record in self if _get_file_name(record.sequence) != name), today]
+        return today
+
+    def record_readings(self, hour: int, readings: Readings) -> None:
+        """Start `hour` of the latest day and finish the hour before, unless an earlier call did."""
+        today, self._has_recorded = self._records[-1], True
+        if not math.isnan(today.setpoints[hour]):
+            return
+        today.start_temperatures[hour] = readings.indoor_temperature
+        today.measured_outdoor_temperatures[hour] = readings.outdoor_temperature
+        record = today if hour else self._records[-2:][0]
+        if record.latest_time == HOUR_COUNT * today.ordinal + hour - 1 and math.isfinite(
+            record.setpoints[hour - 1]
+        ):
+            record.finish_hour(self._nameplate, hour - 1, readings)
+            if record is not today:
+                self.save_day(record)
+
+    def save_day(self, record: DayRecord) -> None:
+        self._write_document(_get_file_name(record.sequence), record.to_document())
+
+    def read_best_policy(self, spec: PolicySpec) -> Policy | None:
+        def decode_policy(document: Document) -> Policy | None:
+            if document["spec"] != spec.fingerprint.hex():
+                return None
+            blocks = decode_update(b64decode(document["update"]), spec.block_size, spec.block_count)
+            return Policy(int(document["version"]), Coefficients(spec.block_size).add_deltas(blocks))
+
+        return self._read_document("best-policy", decode_policy)
+
+    def save_best_policy(self, spec: PolicySpec, policy: Policy) -> None:
+        update = b64encode(encode_update(policy.coefficients.blocks)).decode()
+        document = {"spec": spec.fingerprint.hex(), "version": policy.version, "update": update}
+        self._write_document("best-policy", document)
+
+    def _decode_day(self, document: Document) -> DayRecord:
+        record = DayRecord.from_document(document)
+        if self._nameplate.heating_capacity is None:  # the log may be from a job with heating, or without
+            record.is_heating = None
+        record.select_mode(self._nameplate)
+        return record
+
+    def _read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:
+        try:
+            if (document := FileStore(self._directory).read(name)) is not None:
+                return decode(document)
+            if (self._directory / name).exists():
+                raise ValueError("the checksum does not match")
+        except Exception as error:  # a damaged file can make a decoder raise anything
+            logger.error("ignoring the stored document name=%r: %r", name, error)
+            self.fault = DeviceFault.STORAGE
+        return None
+
+    def _write_document(self, name: str, document: Document) -> None:
+        try:
+            FileStore(self._directory).write(name, document)
+        except OSError as error:
+            logger.error("cannot save name=%r, which stays in memory: %r", name, error)
+            self.fault = DeviceFault.STORAGE

@@ -1,0 +1,117 @@
+"""A building's pair of setpoints, from an action, an override or the occupant's own thermostat."""
+
+import math
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from fleetgrad.agent.thermostat import Origin
+from fleetgrad.arrays import FloatArray
+from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.days import Days
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.problem import MIN_DEADBAND, SETPOINT_RANGE, compute_setpoints
+
+Switch = Literal["auto", "heat", "cool", "off"]
+
+
+class Setpoints(NamedTuple):
+    """In °C. Cool above `cooling` and heat below `heating`, which is None if the fleet only cools."""
+
+    cooling: float
+    heating: float | None
+    origin: Origin
+
+
+class SetpointRules:
+    """Needs no forecast, clock or model, so it has an answer whatever else has failed."""
+
+    def __init__(
+        self,
+        nameplate: Nameplate,
+        min_setpoint: float,
+        max_setpoint: float,
+        own_setpoints: tuple[float, float] | None,
+    ) -> None:
+        self._preferred = preferred = nameplate.preferred_temperature.item()
+        self._has_heating = nameplate.heating_capacity is not None
+        self._deadband = deadband = MIN_DEADBAND * self._has_heating
+        if not -math.inf < min_setpoint + deadband <= preferred <= max_setpoint - deadband < math.inf:
+            raise InputError(
+                f"min_setpoint={min_setpoint} and max_setpoint={max_setpoint} must be at least {deadband} K "
+                f"below and above nameplate.preferred_temperature={preferred}"
+            )
+        if own_setpoints and not (
+            min_setpoint <= own_setpoints[0] <= own_setpoints[1] - deadband <= max_setpoint - deadband
+        ):
+            raise InputError(
+                f"own_setpoints={own_setpoints} must be (heating, cooling), at least {deadband} K apart, "
+                f"from min_setpoint={min_setpoint} to max_setpoint={max_setpoint}"
+            )
+        self._min_setpoint, self._max_setpoint = float(min_setpoint), float(max_setpoint)
+        self._own_setpoints = own_setpoints
+        self._previous: Setpoints | None = None
+        self._override, self._is_heating_override = math.nan, False
+
+    def convert_action(self, action: float, is_heating: bool, origin: Origin) -> Setpoints:
+        """Return the setpoints of `action` within the comfort limits."""
+        if not math.isfinite(action):
+            raise ValueError(f"action={action} is not finite")
+        low, high = self._min_setpoint - self._preferred, self._max_setpoint - self._preferred
+        low, high = (-high, -low) if is_heating else (low, high)
+        limited_action = min(max(action, (low + self._deadband) / SETPOINT_RANGE), high / SETPOINT_RANGE)
+        cooling, heating = compute_setpoints(
+            np.array(self._preferred),
+            np.array(is_heating) if self._has_heating else None,
+            np.array(limited_action),
+        )
+        return Setpoints(
+            min(cooling.item(), self._max_setpoint),
+            None if heating is None else max(heating.item(), self._min_setpoint),
+            origin if limited_action == action else "comfort_limit",
+        )
+
+    def get_own_setpoints(self, is_heating: bool) -> Setpoints:
+        if self._own_setpoints is None:
+            return self.convert_action(0.0, is_heating, "fallback")
+        heating, cooling = self._own_setpoints
+        return Setpoints(cooling, heating if self._has_heating else None, "fallback")
+
+    def plan_own_actions(self, days: Days) -> FloatArray:
+        """The occupant's own thermostat as a `Schedule`."""
+        heating, cooling = self._own_setpoints or (self._preferred, self._preferred)
+        offsets = np.where(days.load_signs < 0, self._preferred - heating, cooling - self._preferred)
+        return np.full(days.prices.shape, offsets / SETPOINT_RANGE)
+
+    def convert_override(self, temperature: float, is_heating: bool, switch: Switch) -> Setpoints:
+        """An override sets one mode's setpoint. In `auto`, it keeps the mode in which it began."""
+        is_continued = (
+            self._previous and self._previous.origin == "occupant" and temperature == self._override
+        )
+        if switch != "auto" or not is_continued:
+            self._override, self._is_heating_override = temperature, is_heating
+        cooling, heating, _ = self.get_own_setpoints(self._is_heating_override)
+        if heating is None:
+            return Setpoints(temperature, None, "occupant")
+        if self._is_heating_override:
+            return Setpoints(max(cooling, temperature + 2 * MIN_DEADBAND), temperature, "occupant")
+        return Setpoints(temperature, min(heating, temperature - 2 * MIN_DEADBAND), "occupant")
+
+    def apply_interlock(self, setpoints: Setpoints, is_heating: bool, indoor_temperature: float) -> Setpoints:
+        """Return the setpoints to apply next, such that the change does not start the opposite equipment.
+
+        After pre-cooling, for example, the heating setpoint rises only as fast as the building warms.
+        """
+        cooling, heating, origin = setpoints
+        if heating is not None:
+            limits = Setpoints(self._max_setpoint, self._min_setpoint, origin)
+            previous = self._previous or (limits if origin == "occupant" else setpoints)
+            assert previous.heating is not None
+            if self._is_heating_override if origin == "occupant" else is_heating:
+                cooling = max(cooling, float(np.fmin(previous.cooling, indoor_temperature + MIN_DEADBAND)))
+            else:
+                heating = min(heating, float(np.fmax(previous.heating, indoor_temperature - MIN_DEADBAND)))
+            if origin != "occupant":
+                cooling, heating = min(cooling, self._max_setpoint), max(heating, self._min_setpoint)
+        self._previous = Setpoints(cooling, heating, origin)
+        return self._previous

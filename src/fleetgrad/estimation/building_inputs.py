@@ -1,0 +1,98 @@
+"""What firmware passes to a building's controller. Any value that is not a valid number becomes NaN."""
+
+import datetime
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+
+PLAN_RANGES = {
+    "outdoor_temperatures": (-60, 60),
+    "irradiance": (0, 2),
+    "prices": (-1e6, 1e6),
+    "is_event": (0, 1),
+    "is_occupied": (0, 1),
+}
+_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4), (0, 2), (0, 2))
+_RANGE_TOLERANCE = 0.02
+"""A value this far outside its range is clipped. Sensors and forecasts have small offsets at zero."""
+_CLOCK_CHANGE_HOUR = 2
+
+
+class DayPlan(NamedTuple):
+    """The latest knowledge about today: hourly values from local midnight in each array.
+
+    An array has 24 values, or 23 or 25 on a day on which daylight saving time starts or ends.
+    """
+
+    date: datetime.date
+    outdoor_temperatures: ArrayLike  # °C, forecast
+    irradiance: ArrayLike  # kW/m², forecast
+    prices: ArrayLike  # currency units per kWh
+    is_event: ArrayLike
+    """True in the hours of the demand-response events that have been announced so far."""
+    is_occupied: ArrayLike
+
+
+class Readings(NamedTuple):
+    """Measurements at the start of an hour. A missing one is NaN."""
+
+    indoor_temperature: float  # °C
+    outdoor_temperature: float  # °C
+    load_ratio: float
+    """The past hour's cooling over the rated capacity. For one stage, it is about the share of run time."""
+    power: float = math.nan
+    """The past hour's mean electric power of the heat pump and its back-up, in kW, if they have a meter."""
+    heating_ratio: float = 0.0
+    """The heat pump's heating over its capacity in that weather. For one stage, the share of run time."""
+    backup_ratio: float = 0.0
+    """The resistance heater's output over its capacity."""
+
+
+def _convert_values(values: object, low: float, high: float) -> FloatArray:
+    try:
+        array = np.array(values, np.float64).ravel()
+    except (TypeError, ValueError, OverflowError):
+        return np.empty(0)
+    is_valid = (low - _RANGE_TOLERANCE <= array) & (array <= high + _RANGE_TOLERANCE)
+    return np.where(is_valid, array.clip(low, high), np.nan)
+
+
+def convert_number(value: object, low: float, high: float) -> float:
+    """Return `value` as a float, or NaN unless it is one number from `low` to `high`."""
+    values = _convert_values(value, low, high)
+    return values.item() if len(values) == 1 else math.nan
+
+
+def convert_readings(readings: Readings | None) -> Readings:
+    fields = zip(Readings._fields, _READING_RANGES, strict=True)
+    return Readings(*(convert_number(getattr(readings, name, None), *limits) for name, limits in fields))
+
+
+def convert_plan(plan: DayPlan | None) -> dict[str, FloatArray]:
+    """Return each array of `plan` with one value for each of the 24 hours of the clock."""
+    arrays = {}
+    for name, limits in PLAN_RANGES.items():
+        values = _convert_values(getattr(plan, name, None), *limits)
+        hours, extra_count = np.arange(HOUR_COUNT), len(values) - HOUR_COUNT
+        arrays[name] = (
+            values[hours + extra_count * (hours >= _CLOCK_CHANGE_HOUR)]
+            if abs(extra_count) <= 1
+            else np.full(HOUR_COUNT, np.nan)
+        )
+    return arrays
+
+
+def convert_time(plan: DayPlan | None, hour: object) -> int | None:
+    """Return 24 * the ordinal of `plan.date` + `hour`, or None if either is invalid.
+
+    Hour 24 is the last one of a 25-hour day, and counts as hour 23.
+    """
+    date, hour_value = getattr(plan, "date", None), convert_number(hour, 0, HOUR_COUNT)
+    if not isinstance(date, datetime.date) or not hour_value.is_integer():
+        return None
+    return HOUR_COUNT * date.toordinal() + min(int(hour_value), HOUR_COUNT - 1)
