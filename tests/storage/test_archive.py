@@ -9,7 +9,7 @@ from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import InputError
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_schema import IN_MEMORY, ArchiveFormatError
+from fleetgrad.storage.archive_schema import IN_MEMORY, ArchiveFormatError, check_archive_format
 from tests.coordinator.harness import Coordinator
 
 
@@ -88,3 +88,14 @@ def test_newer_formats_are_refused(tmp_path):
         Archive(tmp_path / "archive.sqlite")
     with pytest.raises(ChainError, match="format version 0x02"):
         decode_entry(b"\x02")
+
+
+def test_replica_refuses_to_start_on_an_archive_of_a_later_release(tmp_path):
+    path = tmp_path / "archive.sqlite"
+    check_archive_format(path)
+    archive = Archive(path)
+    assert archive.connection.execute("PRAGMA user_version").fetchone()[0] > 2  # what release 0.5.0 opens
+    check_archive_format(path)
+    archive.connection.execute("PRAGMA user_version = 99")
+    with pytest.raises(ArchiveFormatError, match="install the later release"):
+        check_archive_format(path)
