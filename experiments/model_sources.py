@@ -15,33 +15,23 @@ class FittedModels(BuildingTask):
         super().__init__(EnvironmentConfig())
         self._day_count = day_count
 
-    def create_fitted_models(self, population):
-        cache = super().create_fitted_models(population)
-        fit_logs = cache.fit_members
+    def create_controllers(self, population):
+        controllers = super().create_controllers(population)
+        fit_logs = controllers.fit_members
 
         def fit_members(members):
             if self._day_count:
                 return fit_logs(members, self._day_count)
-            return create_nameplate_models(
-                self.create_problem(population, members, members).buildings.nameplate
-            )
+            nameplate = self.create_problem(population, members, members).buildings.nameplate
+            return create_nameplate_models(nameplate), fit_logs(members)[1]
 
-        cache.fit_members = fit_members
-        return cache
+        controllers.fit_members = fit_members
+        return controllers
 
 
 class TrueModels(FittedModels):
-    training_population = "fleet"
-
     def start_episodes(self, population, member_indexes, episode_seeds):
-        population = self.training_population if population == "fleet" else population
         return BuildingEpisodes(self.create_problem(population, member_indexes, episode_seeds))
-
-
-class SimulatorOnly(TrueModels):
-    """What the learner could reach without the fleet's gradients."""
-
-    training_population = "simulator"
 
 
 class ScoreFunction(FittedModels):

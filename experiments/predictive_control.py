@@ -74,7 +74,9 @@ if __name__ == "__main__":
     nameplate = true.buildings.nameplate
     sources = {
         "nameplate": create_nameplate_models(nameplate).create_parameters(nameplate),
-        "fitted": task.create_fitted_models("evaluation").replace_buildings(true, members).buildings,
+        "fitted": task.create_controllers("evaluation")
+        .fit_members(members)[0]
+        .create_parameters(true.buildings.nameplate),
         "true": true.buildings,
     }
     for name, source in sources.items():

@@ -205,7 +205,8 @@ def test_controller_trains_on_winter_days_in_summer_but_rates_only_logged_ones(t
         create_basis(CONFIG, task), building.nameplate, tmp_path, min_setpoint=18, max_setpoint=30
     )
     run_hour(building, controller, None, 0)
-    assert 0.08 < controller.task.start_episodes("fleet", seeds, seeds).problem.days.is_heating.mean() < 0.3
+    episodes = controller.task.start_episodes("fleet", 0 * seeds, seeds)
+    assert 0.08 < np.average(episodes.problem.days.is_heating, weights=episodes._reward_scales) < 0.3
     assert not controller.task.create_problem(seeds).days.is_heating.any()
 
 

@@ -1,3 +1,4 @@
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,7 @@ from fleetgrad.estimation.building_model.baselines import TUNED_ALL_YEAR_SCHEDUL
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.fitting import create_nameplate_models
 from fleetgrad.estimation.building_model.problem import ControlProblem, compute_setpoints
+from fleetgrad.estimation.day_selection import select_costly_days
 
 CONFIG = load_scenario(Path("scenarios/year.toml")).environment
 TASK = create_task(CONFIG)
@@ -152,7 +154,7 @@ def test_model_fitted_to_one_week_predicts_the_year_better_than_the_nameplate():
     expected = stack_field(PROBLEM.run_schedule(actions), "power")
     errors = []
     for models in (
-        TASK.create_fitted_models("fleet").fit_members(INDEXES),
+        TASK.create_controllers("fleet").fit_members(INDEXES)[0],
         create_nameplate_models(nameplate),
     ):
         problem = ControlProblem(
@@ -164,8 +166,8 @@ def test_model_fitted_to_one_week_predicts_the_year_better_than_the_nameplate():
 
 def test_training_draws_cold_days_more_often_without_biasing_the_return():
     indexes, returns, temperatures = np.arange(20_000), [], []
-    for task in (TASK, TASK.training_task):
-        episodes = task.start_episodes("simulator", indexes, indexes)
+    selected = select_costly_days(partial(TASK.create_problem, "fleet"), indexes, indexes)
+    for episodes in (TASK.start_episodes("fleet", indexes, indexes), BuildingEpisodes(*selected)):
         returns.append(sum(episodes.step(np.full((len(indexes), 1), 0.4))[0] for _ in range(24)))
         temperatures.append(episodes.problem.days.weather.temperature.mean())
     assert temperatures[1] < temperatures[0] - 3

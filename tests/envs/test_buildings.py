@@ -107,12 +107,13 @@ def test_simulator_covers_the_observations_of_the_fleet_unless_narrowed():
     assert np.ptp(narrow_problem.compute_schedule_returns(np.zeros((24, 1)))) == 0
 
 
-def test_building_types_have_their_shares_and_the_simulator_lacks_the_unusual_ones():
+def test_building_types_have_their_shares_and_the_distorted_simulator_lacks_the_unusual_ones():
     indexes = np.arange(40_000)
     counts = Counter(TASK.get_member_labels("fleet", indexes))
     for name, building_type in BUILDING_TYPES.items():
         assert counts[name] / len(indexes) == pytest.approx(building_type.share, rel=0.1)
-    missing = counts.keys() - set(TASK.get_member_labels("simulator", indexes))
+    distorted_task = create_task(EnvironmentConfig(simulator=SimulatorConfig(mismatch=1)))
+    missing = counts.keys() - set(distorted_task.get_member_labels("simulator", indexes))
     assert missing == {"glazed_studio", "night_workshop"}
 
 

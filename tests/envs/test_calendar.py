@@ -91,7 +91,7 @@ def test_evaluation_days_are_never_used_for_training():
     task = create_task(EnvironmentConfig(calendar=CalendarConfig(**DAYS, weather_file=str(WEATHER_PATH))))
     indexes = np.arange(300)
     fleet, simulator, evaluation = (
-        set(map(tuple, task.create_problem(population, indexes, indexes).days.weather.temperature.T))
+        set(map(tuple, task.create_problem(population, indexes, indexes).days.weather.irradiance.T))
         for population in ("fleet", "simulator", "evaluation")
     )
     assert (len(fleet), len(evaluation)) == (8, 2)

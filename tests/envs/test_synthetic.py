@@ -46,7 +46,7 @@ def test_row_does_not_depend_on_the_other_rows(name):
 
 
 def test_valve_minority_is_absent_from_the_simulator():
-    task = load_task("valve")
+    task = load_task("valve", "environment.options.declares_ranges=false")
     assert 340 < Counter(task.get_member_labels("fleet", INDEXES))["reverse_acting"] < 460
     assert "reverse_acting" not in task.get_member_labels("simulator", INDEXES)
 

@@ -36,12 +36,27 @@ class RewardConfig(Section, frozen=True):
 
 
 class SimulatorConfig(Section, frozen=True):
-    """How far the learner's own building model is from the fleet."""
+    """The members of the learner's own simulator."""
 
-    mismatch: Annotated[float, Meta(ge=0, le=2)] = 1.0
-    """Scales every bias of the model. At 0 it has the fleet's distribution."""
-    diversity: Annotated[float, Meta(ge=0, le=1)] = 1.0
-    """Scales the spread of buildings and days. At 0 only the forecast errors vary."""
+    mismatch: Annotated[float, Meta(ge=0, le=2)] | None = None
+    """For tests: use the simulated fleet's buildings with biases of this scale, and no ranges."""
+    diversity: Annotated[float, Meta(ge=0, le=1)] | None = None
+    """For tests: scales the spread of those buildings and their days. Either key makes the other 1."""
+    ranges: dict[str, tuple[Finite, Finite]] = {}  # noqa: RUF012 (msgspec copies it)
+    """Replaces the task's [low, high] of these parameters."""
+    nameplates_file: str = ""
+    """CSV with one row per building, or per building of a sample."""
+
+    @property
+    def is_distorted_fleet(self) -> bool:
+        return self.mismatch is not None or self.diversity is not None
+
+    def __post_init__(self) -> None:
+        if self.is_distorted_fleet and (self.ranges or self.nameplates_file):
+            raise InputError("mismatch and diversity conflict with ranges and nameplates_file")
+        for name, (low, high) in self.ranges.items():
+            if low > high:
+                raise InputError(f"ranges.{name}=[{low}, {high}]; expected [low, high]")
 
 
 class FileFormat(Section, frozen=True, omit_defaults=True):
@@ -115,17 +130,25 @@ class EnvironmentConfig(Section, frozen=True):
             raise InputError(f"seed={self.seed} exceeds 2**63 - 1")
         for field in structs.fields(self)[2:]:
             is_building_field = field.name in ("reward", "simulator", "calendar", "heating")
+            if field.name == "simulator" and self.simulator == SimulatorConfig(ranges=self.simulator.ranges):
+                continue  # any task can have ranges
             is_set = getattr(self, field.name) not in (field.default, {})
             if is_set and is_building_field != (self.name == BUILDINGS):
                 raise InputError(f"{field.name} does not apply to the environment name={self.name!r}")
 
     def resolve_paths(self, directory: Path) -> "EnvironmentConfig":
         """Return a copy whose file names are absolute, taking relative ones from `directory`."""
-        if self.calendar is None:
-            return self
-        paths = {
-            name: str((directory / getattr(self.calendar, name)).resolve())
-            for name in ("weather_file", "tariff_file", "events_file")
-            if getattr(self.calendar, name)
-        }
-        return structs.replace(self, calendar=structs.replace(self.calendar, **paths))
+        return structs.replace(
+            self,
+            simulator=_resolve_file_names(self.simulator, directory),
+            calendar=self.calendar and _resolve_file_names(self.calendar, directory),
+        )
+
+
+def _resolve_file_names(section: Section, directory: Path) -> Section:
+    paths = {
+        name: str((directory / value).resolve())
+        for name, value in structs.asdict(section).items()
+        if name.endswith("_file") and value
+    }
+    return structs.replace(section, **paths)

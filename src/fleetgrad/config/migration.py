@@ -16,10 +16,18 @@ def _drop_unknown_keys(value: Any, schema: inspect.Type) -> Any:
     return value
 
 
+def has_distorted_default_simulator(table: dict[str, Any]) -> bool:
+    """Return True if a stored job has the deliberately wrong simulator that was the default up to 0.5.0."""
+    return bool(table.get("environment", {}).get("simulator") == {"mismatch": 1, "diversity": 1})
+
+
 def migrate_job(table: dict[str, Any]) -> JobConfig:
     """Convert a stored job. Settings that no longer exist are dropped, and new ones get their defaults."""
     learning = dict(table.get("learning", {}))
     if learning.get("discount") == 0:
         learning["discount"] = None  # before release 0.5.0, 0 selected the automatic discount
-    known_table = _drop_unknown_keys(table | {"learning": learning}, inspect.type_info(JobConfig))
+    table = table | {"learning": learning}
+    if has_distorted_default_simulator(table):
+        table["environment"] = table["environment"] | {"simulator": {}}
+    known_table = _drop_unknown_keys(table, inspect.type_info(JobConfig))
     return msgspec.convert(known_table, JobConfig)

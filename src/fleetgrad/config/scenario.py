@@ -1,5 +1,6 @@
 """A scenario: the training job and the simulated fleet that runs it."""
 
+import datetime
 import math
 import tomllib
 from collections.abc import Mapping, Sequence
@@ -80,6 +81,8 @@ class FleetConfig(Section, frozen=True):
     transport: Literal["udp", "http"] = "udp"
     byte_budget: Annotated[int, Meta(ge=5000)] = 300_000
     """Bytes that one agent may send and receive in any hour, with IP headers."""
+    date: datetime.date | None = None
+    """The last day in the building controllers' logs. By default, that of the calendar."""
 
     def __post_init__(self) -> None:
         if self.online_count > self.enrolled_count:

@@ -10,7 +10,7 @@ from msgspec.structs import astuple, replace
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.environment import BUILDINGS
-from fleetgrad.config.migration import migrate_job
+from fleetgrad.config.migration import has_distorted_default_simulator, migrate_job
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, JobPart, JobUpdate, Step, hash_job
@@ -47,6 +47,8 @@ class JobInputs(msgspec.Struct, frozen=True):
     """From `encode_probe`, or empty if the environment's episodes are not reproducible."""
     digests: dict[str, str]
     """Of each parsed input, by its name."""
+    nameplates: bytes = b""
+    """The fields of the operator's `Nameplate` as safetensors, or empty."""
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -71,8 +73,11 @@ def create_device_settings(config: JobConfig, action_std: float) -> DeviceSettin
 
 
 def _decode_job(job_json: bytes, inputs: bytes) -> Job:
-    config = migrate_job(msgspec.json.decode(job_json))
-    return Job(config, msgspec.msgpack.decode(inputs, type=JobInputs) if inputs else None)
+    table = msgspec.json.decode(job_json)
+    job = Job(migrate_job(table), msgspec.msgpack.decode(inputs, type=JobInputs) if inputs else None)
+    if job.inputs and job.config.environment.name == BUILDINGS and has_distorted_default_simulator(table):
+        return Job(job.config, replace(job.inputs, probe=b""))  # it recorded the simulator that was replaced
+    return job
 
 
 def _join_parts(read_entry: ReadEntry, part_indexes: list[int], last_part: bytes) -> bytes:
@@ -126,6 +131,7 @@ def _list_values(config: JobConfig, inputs: JobInputs | None) -> dict[str, Any]:
     """Return the settings by dotted key. The digests of the input files stand for their paths."""
     table = msgspec.json.decode(msgspec.json.encode(config))
     del table["coordinator"], table["policy"]["initial_weights"]
+    del table["environment"]["simulator"]["nameplates_file"]
     calendar = table["environment"]["calendar"] or {}
     table["environment"]["calendar"] = {key: calendar[key] for key in calendar if not key.endswith("_file")}
     return dict(_iterate_settings(table)) | (inputs.digests if inputs else {})

@@ -22,12 +22,14 @@ from fleetgrad.coordinator.job import (
     list_job_changes,
 )
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
+from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import find_probe_difference, run_probe
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
+from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.episode_source import ObservationField
 from fleetgrad.learning.block_advice import advise_smaller_blocks
 from fleetgrad.learning.factory import create_basis, create_learner, resolve_job
@@ -74,6 +76,13 @@ def _list_scaling(schema: dict[str, ObservationField]) -> list[tuple[str, float,
     return [(name, field.offset, field.scale) for name, field in schema.items()]
 
 
+def _encode_nameplates(task: Task) -> bytes:
+    if not isinstance(task, BuildingTask) or task.nameplates is None:
+        return b""
+    fields = vars(task.nameplates)
+    return safetensors.numpy.save({name: values for name, values in fields.items() if values is not None})
+
+
 def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) -> dict[str, str]:
     contents = {
         "observation_scaling": msgspec.json.encode(_list_scaling(describe_task(task).observation_schema))
@@ -82,6 +91,8 @@ def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) ->
         tariff = None if calendar.prices is None else [calendar.prices]
         groups = {"weather": calendar.weather, "tariff": tariff, "events": calendar.events}
         contents |= {name: b"".join(a.tobytes() for a in arrays) for name, arrays in groups.items() if arrays}
+    if nameplates := _encode_nameplates(task):
+        contents["environment.simulator.nameplates"] = nameplates
     digests = {name: hashlib.blake2b(data, digest_size=16).hexdigest() for name, data in contents.items()}
     return digests | ({"initial_weights": spec.initial_weights_digest} if spec.initial_weights_digest else {})
 
@@ -119,6 +130,7 @@ def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, ba
         else b"",
         probe=b"" if difference else encode_probe(probe),
         digests=_compute_digests(calendar, task, spec),
+        nameplates=_encode_nameplates(task),
     )
     return LoadedJob(config, inputs, task, basis)
 
@@ -196,7 +208,9 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
     if inputs is None:
         return capture_job_update(config, job, spec)
     calendar = _load_calendar(inputs)
-    task = create_task(apply_scaling(config.environment, list(inputs.observation_schema.values())), calendar)
+    nameplates = Nameplate(**safetensors.numpy.load(inputs.nameplates)) if inputs.nameplates else None
+    environment = apply_scaling(config.environment, list(inputs.observation_schema.values()))
+    task = create_task(environment, calendar, nameplates=nameplates)
     _check_dimensions(config, task, spec)
     schemas = (describe_task(task).observation_schema, inputs.observation_schema)
     for actual, expected in zip(*map(_list_scaling, schemas), strict=True):

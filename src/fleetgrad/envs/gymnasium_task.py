@@ -18,6 +18,7 @@ from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.files import import_object
 from fleetgrad.envs.observation_scaling import choose_scaling
+from fleetgrad.envs.ranges import Ranges, get_simulator_ranges, override_ranges
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.episode_source import ObservationField, Population
@@ -137,7 +138,10 @@ class GymnasiumTask:
         self._config = config
         self._create_environment = create_environment
         # If all instances are alike they are reused, because creating one can cost more than an episode.
-        self._is_reusable = not (config.member_options or config.simulator_options)
+        self._is_reusable = not (config.member_options or config.simulator_options or config.simulator.ranges)
+        self._simulator_option_ranges = config.member_options | config.simulator.ranges
+        # With `simulator_options`, the simulator differs from every member on purpose.
+        self.simulator_ranges = {} if config.simulator_options else self._simulator_option_ranges
         self._idle_environments: list[Environment] = []
         self._open_environments = {id(sample): sample}
         # Registered here, so that it runs before the exit handlers of the environment's own libraries.
@@ -225,10 +229,12 @@ class GymnasiumTask:
     ) -> GymnasiumEpisodes:
         config = self._config
         member_keys = derive_member_keys(config.seed, population, member_indexes)
-        fractions = (draw_uniform(member_keys, len(config.member_options)).T + 1) / 2
+        ranges = self._simulator_option_ranges if population == "simulator" else config.member_options
+        fractions = (draw_uniform(member_keys, len(ranges)).T + 1) / 2
         overrides = config.simulator_options if population == "simulator" else {}
         environments = [
-            self._acquire_environment(_choose_options(config, row) | overrides) for row in fractions.tolist()
+            self._acquire_environment(config.options | _choose_options(ranges, row) | overrides)
+            for row in fractions.tolist()
         ]
         # 32-bit seeds, because environments often pass them on to libraries with that limit.
         seeds = derive_keys(member_keys, episode_seeds) >> np.uint64(32)
@@ -273,10 +279,10 @@ class GymnasiumTask:
         return {"thermostat": self._run_constant_action(action, "evaluation", member_indexes, episode_seeds)}
 
 
-def _choose_options(config: EnvironmentConfig, fractions: list[float]) -> dict[str, Any]:
-    """Return the constructor's arguments, with each member option at a fraction of its range."""
-    ranges = zip(config.member_options.items(), fractions, strict=True)
-    return config.options | {name: low + fraction * (high - low) for (name, (low, high)), fraction in ranges}
+def _choose_options(ranges: Ranges, fractions: list[float]) -> dict[str, float]:
+    """Return each option at a fraction of its range."""
+    pairs = zip(ranges.items(), fractions, strict=True)
+    return {name: low + fraction * (high - low) for (name, (low, high)), fraction in pairs}
 
 
 def create_external_task(config: EnvironmentConfig, scales_by_samples: bool) -> Task:
@@ -287,17 +293,19 @@ def create_external_task(config: EnvironmentConfig, scales_by_samples: bool) -> 
         create_environment = partial(
             gymnasium.make, config.name, max_episode_steps=config.horizon, disable_env_checker=True
         )
-    options = _choose_options(config, [0.5] * len(config.member_options))
+    options = config.options | _choose_options(config.member_options, [0.5] * len(config.member_options))
+    ranges = config.simulator.ranges
+    simulator_options = _choose_options(ranges, [0.5] * len(ranges)) | config.simulator_options
     try:
-        if config.simulator_options:
-            simulator_sample = create_environment(**options | config.simulator_options)
-            if isinstance(simulator_sample, gymnasium.Env):
-                simulator_sample.close()
         sample = create_environment(**options)
+        if simulator_options and isinstance(sample, gymnasium.Env):
+            create_environment(**options | simulator_options).close()
     except (gymnasium.error.Error, ImportError, OSError, TypeError, ValueError) as error:
         raise InputError(f"cannot create the environment name={config.name!r}: {error}") from error
     if isinstance(sample, gymnasium.Env):
         return GymnasiumTask(config, create_environment, sample, scales_by_samples)
     if hasattr(sample, "start_episodes"):
+        if ranges:
+            sample.simulator_ranges = override_ranges(get_simulator_ranges(sample), ranges)
         return cast(Task, sample)
     raise InputError(f"name={config.name!r} returned {type(sample).__name__}; expected gymnasium.Env or Task")

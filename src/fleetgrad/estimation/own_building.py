@@ -1,4 +1,7 @@
-"""A controller's own task: its fitted model on variations of the days in its log."""
+"""A controller's own task: its fitted model on variations of the days in its log.
+
+A device has one building. `simulate` and `fleet` run the same code on many buildings at once.
+"""
 
 from dataclasses import dataclass, replace
 from typing import ClassVar, NamedTuple
@@ -10,10 +13,12 @@ from fleetgrad.estimation.building_model import days
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.fitting import FittedModels, select_rows
 from fleetgrad.estimation.building_model.population import Nameplate
-from fleetgrad.estimation.building_model.problem import ControlProblem
+from fleetgrad.estimation.building_model.problem import ControlProblem, RewardWeights
+from fleetgrad.estimation.day_selection import select_costly_days
 from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.hashing import derive_keys, derive_member_keys, draw_uniform
 
+LOG_DAY_COUNT = 28
 _SYNTHETIC_EVENT_DAY_COUNT = 14
 """A short log may have no event yet, so synthetic events have the weight of this many logged days."""
 _OTHER_SEASON_SHARE = 0.25
@@ -38,16 +43,20 @@ class OwnBuildingTask:
     nameplate: Nameplate
     models: FittedModels
     logged_days: days.Days
+    """Every building has the same number of days, in adjacent rows."""
     midnight_temperatures: FloatArray
     """Indoors, at the start of each logged day. NaN if unknown."""
-    reward: Reward
+    reward: RewardWeights
 
-    def create_problem(self, episode_seeds: IntArray, other_season_share: float = 0.0) -> ControlProblem:
+    def create_problem(
+        self, episode_seeds: IntArray, building_indexes: IntArray | int = 0, other_season_share: float = 0.0
+    ) -> ControlProblem:
         """Draw a logged day per seed. Vary its weather by a forecast error, its events and its start."""
+        rows = np.broadcast_to(building_indexes, len(episode_seeds))
         keys = derive_member_keys(0, "fleet", episode_seeds)
-        day_count = len(self.midnight_temperatures)
+        day_count = len(self.midnight_temperatures) // len(self.nameplate.floor_area)
         day_fractions, event_fractions = (draw_uniform(keys, 2, days.CALENDAR_STREAM) + 1) / 2
-        day_indexes = (day_fractions * day_count).astype(np.int64)
+        day_indexes = rows * day_count + (day_fractions * day_count).astype(np.int64)
         logged = select_rows(self.logged_days, day_indexes)
         weather = days.draw_forecast(logged.weather, derive_keys(keys, episode_seeds))
         is_logged = event_fractions * (day_count + _SYNTHETIC_EVENT_DAY_COUNT) < day_count
@@ -56,7 +65,6 @@ class OwnBuildingTask:
             np.where(is_logged, logged.events.is_active, synthetic.is_active),
             np.where(is_logged, logged.events.announcement_hour, synthetic.announcement_hour),
         )
-        rows = np.zeros_like(day_indexes)
         buildings = select_rows(self.models, rows).create_parameters(select_rows(self.nameplate, rows))
         conditions = replace(
             logged, weather=weather, forecast=days.draw_forecast(weather, keys), events=events
@@ -71,4 +79,7 @@ class OwnBuildingTask:
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> BuildingEpisodes:
-        return BuildingEpisodes(self.create_problem(episode_seeds, _OTHER_SEASON_SHARE))
+        def create_training_problem(building_indexes: IntArray, seeds: IntArray) -> ControlProblem:
+            return self.create_problem(seeds, building_indexes, _OTHER_SEASON_SHARE)
+
+        return BuildingEpisodes(*select_costly_days(create_training_problem, member_indexes, episode_seeds))

@@ -45,8 +45,8 @@ class DeviceChecks:
     @cached_property
     def _problem(self) -> ControlProblem:
         members = np.arange(self._sample_size).repeat(len(CHECK_SEEDS))
-        problem = self._task.create_problem("evaluation", members, np.tile(CHECK_SEEDS, self._sample_size))
-        return self._task.create_fitted_models("evaluation").replace_buildings(problem, members)
+        own_task, building_indexes = self._task.create_controllers("evaluation").create_own_task(members)
+        return own_task.create_problem(np.tile(CHECK_SEEDS, self._sample_size), building_indexes)
 
     def rate_version(self, parameters: FloatArray) -> FloatArray:
         return rate_policy(self._problem, self._spec, parameters)

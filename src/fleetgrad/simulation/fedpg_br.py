@@ -133,7 +133,7 @@ def _describe_iteration(index: int, result: StepResult | None) -> Round:
 def _create_initial_parameters(scenario: Scenario) -> FloatArray:
     """Return version 0 of the default algorithm with the default blocks."""
     config = replace(scenario.policy, block_count=None)
-    task = create_task(scenario.environment)
+    task = create_task(scenario.environment, fleet_date=scenario.fleet.date)
     basis = create_basis(config, task)
     return basis.reconstruct(create_initial_coefficients(config, basis, task))
 

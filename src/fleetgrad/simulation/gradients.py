@@ -67,7 +67,7 @@ class Trainer:
     def __init__(self, scenario: Scenario) -> None:
         environment = scenario.environment
         self._calendar = read_calendar(environment.calendar) if environment.calendar else None
-        self.task = create_task(environment, self._calendar)
+        self.task = create_task(environment, self._calendar, fleet_date=scenario.fleet.date)
         self.scenario = resolve_job(scenario, self.task)
         self.basis = create_basis(scenario.policy, self.task)
         self._settings = create_device_settings(scenario, self.basis.spec.action_std)
@@ -93,7 +93,7 @@ class Trainer:
         self._exploring_basis = BlockBasis(spec, self.basis.initial_parameters)
         if settings.reward_weights:
             environment = replace(self.scenario.environment, reward=RewardConfig(*settings.reward_weights))
-            self.task = create_task(environment, self._calendar)
+            self.task = create_task(environment, self._calendar, fleet_date=self.scenario.fleet.date)
             self._attack_tasks = self._wrap_attack_tasks()
 
     def _wrap_attack_tasks(self) -> list[Task]:

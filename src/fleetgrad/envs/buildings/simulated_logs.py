@@ -7,7 +7,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
-from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, LOG_STREAM
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, LOG_STREAM, Days
 from fleetgrad.estimation.building_model.fitting import (
     BuildingLog,
     FittedModels,
@@ -15,11 +15,15 @@ from fleetgrad.estimation.building_model.fitting import (
     select_rows,
     simulate_days,
 )
+from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem, compute_setpoints
 from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.estimation.own_building import LOG_DAY_COUNT, OwnBuildingTask
 
-LOG_DAY_COUNT = 7
-_FIRST_LOG_SEED = 2**40
+FITTED_DAY_COUNT = 7
+"""A device fits its whole log. The last week gives nearly the same policy at a fraction of the cost."""
+_JOINING_PASS_COUNT = 4
+FIRST_LOG_SEED = 2**40
 """Above the seeds of training and evaluation episodes."""
 _MEMBERS_PER_FIT = 32
 _MAX_CACHED_COUNT = 200_000
@@ -60,7 +64,7 @@ def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
     model = problem.model
     model = replace(model, forcing=model.forcing + model.cooling_response * gains[:, None])
     state = problem.initial_state
-    for _ in range(day_count):  # pass n makes day n exact
+    for _ in range(_JOINING_PASS_COUNT):  # after pass n, a day follows from the n days before it
         (temperatures, cooling), final_state = simulate_days(model, state, setpoints, heating_setpoints)
         state = np.where(day_indexes == 0, problem.initial_state, np.roll(final_state, 1, axis=1))
 
@@ -70,36 +74,63 @@ def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
         cooling * (1 + cooling_bias) * (1 + _COOLING_NOISE * cooling_noise),
         model.compute_power(cooling) * (1 + _POWER_NOISE * power_noise),
     ]
-    days = problem.days
-    known_days = replace(days, weather=days.weather._replace(irradiance=days.forecast.irradiance))
+    known_days = _select_known_days(problem.days)
     temperatures, cooling, power = np.where(is_missing, np.nan, measurements)
     return BuildingLog(known_days, setpoints, temperatures, cooling, power, heating_setpoints)
 
 
-class FittedModelCache:
-    """Fits each member's model on first use. The result does not depend on the other members of a call."""
+class SimulatedControllers:
+    """Gives members the task that their controllers build from a log. Each is fitted on first use.
+
+    In `create_problem`, consecutive seeds must be consecutive days.
+    """
 
     def __init__(self, create_problem: Callable[[IntArray, IntArray], ControlProblem], seed: int) -> None:
         self._create_problem, self._seed = create_problem, seed
         self._values: dict[int, FloatArray] = {}
 
-    def replace_buildings(self, problem: ControlProblem, member_indexes: IntArray) -> ControlProblem:
-        """Return `problem` with the fitted model of each row's member in place of the true building."""
+    def create_own_task(self, member_indexes: IntArray) -> tuple[OwnBuildingTask, IntArray]:
+        """Return the task of the distinct members, and each row's building index in it."""
+        distinct_members, building_indexes = np.unique(member_indexes, return_inverse=True)
         if len(self._values) > _MAX_CACHED_COUNT:
             self._values = {}
-        cache, members = self._values, member_indexes.tolist()
-        missing = [member for member in dict.fromkeys(members) if member not in cache]
+        cache, members = self._values, distinct_members.tolist()
+        missing = [member for member in members if member not in cache]
         for start in range(0, len(missing), _MEMBERS_PER_FIT):
             chunk = missing[start : start + _MEMBERS_PER_FIT]
-            cache.update(zip(chunk, np.vstack(self.fit_members(np.array(chunk))).T, strict=True))
+            models, temperatures = self.fit_members(np.array(chunk))
+            cache.update(zip(chunk, np.vstack([temperatures.T, *models]).T, strict=True))
         values = np.stack([cache[member] for member in members], axis=1)
-        buildings = FittedModels(values[:-1], values[-1]).create_parameters(problem.buildings.nameplate)
-        return ControlProblem(buildings, problem.days, problem.initial_state, problem.reward)
+        problem = self._create_logged_problem(distinct_members)
+        task = OwnBuildingTask(
+            _select_nameplates(problem),
+            FittedModels(values[LOG_DAY_COUNT:-1], values[-1]),
+            _select_known_days(problem.days),
+            values[:LOG_DAY_COUNT].T.ravel(),
+            problem.reward,
+        )
+        return task, building_indexes
 
-    def fit_members(self, member_indexes: IntArray, day_count: int = LOG_DAY_COUNT) -> FittedModels:
-        seeds = np.tile(_FIRST_LOG_SEED + np.arange(day_count), len(member_indexes))
-        problem = self._create_problem(member_indexes.repeat(day_count), seeds)
+    def fit_members(
+        self, member_indexes: IntArray, day_count: int = FITTED_DAY_COUNT
+    ) -> tuple[FittedModels, FloatArray]:
+        """Return the models of the logs' last days, and the midnight temperatures by (member, day)."""
+        problem = self._create_logged_problem(member_indexes)
         log = simulate_log(problem, derive_member_keys(self._seed, "fleet", member_indexes))
-        return fit_models(select_rows(problem.buildings.nameplate, np.arange(0, len(seeds), day_count)), log)[
-            0
-        ]
+        rows = np.arange(len(member_indexes) * LOG_DAY_COUNT).reshape(-1, LOG_DAY_COUNT)
+        models, _ = fit_models(_select_nameplates(problem), select_rows(log, rows[:, -day_count:].ravel()))
+        return models, np.where(rows % LOG_DAY_COUNT, log.indoor_temperatures[-1, rows - 1], np.nan)
+
+    def _create_logged_problem(self, member_indexes: IntArray) -> ControlProblem:
+        seeds = np.tile(FIRST_LOG_SEED + np.arange(LOG_DAY_COUNT), len(member_indexes))
+        return self._create_problem(member_indexes.repeat(LOG_DAY_COUNT), seeds)
+
+
+def _select_nameplates(problem: ControlProblem) -> Nameplate:
+    nameplate = problem.buildings.nameplate
+    return select_rows(nameplate, np.arange(0, len(nameplate.floor_area), LOG_DAY_COUNT))
+
+
+def _select_known_days(days: Days) -> Days:
+    """A controller does not measure the irradiance."""
+    return replace(days, weather=days.weather._replace(irradiance=days.forecast.irradiance))

@@ -1,30 +1,38 @@
 """The building fleet as a `Task`."""
 
 import copy
+from datetime import date
 from functools import cached_property, partial
+from pathlib import Path
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
-from fleetgrad.envs.buildings.day_sampler import DaySampler
-from fleetgrad.envs.buildings.simulated_logs import FittedModelCache
+from fleetgrad.envs.buildings.nameplate_file import read_nameplates
+from fleetgrad.envs.buildings.simulated_logs import FIRST_LOG_SEED, SimulatedControllers
+from fleetgrad.envs.buildings.stock import BuildingStock
+from fleetgrad.envs.buildings.stock_days import vary_days
+from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model import baselines, days
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA, OBSERVATION_SCHEMA
-from fleetgrad.estimation.building_model.population import BUILDING_TYPES, draw_buildings
+from fleetgrad.estimation.building_model.population import BUILDING_TYPES, Nameplate, draw_buildings
 from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem
+from fleetgrad.estimation.day_selection import select_costly_days
 from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.hashing import derive_keys, derive_member_keys
+from fleetgrad.estimation.own_building import LOG_DAY_COUNT
 from fleetgrad.policy.spec import ActionKind
 
 __all__ = ["BuildingEpisodes", "BuildingTask"]
 
 _TUNING_ROW_COUNT = 512
 _COMMON_DAY_COUNT = 20
-_BUILDINGS_PER_DAY = 16
+_OTHER_SEASON_SHARE = 0.05
+"""Of the simulator's days, with heating. The calendar may lack a season."""
 
 
 class BuildingTask:
@@ -35,13 +43,26 @@ class BuildingTask:
     action_std = 0.05
     """Exploration noise of 0.25 K. More biases the deployed policy away from the comfort limit."""
 
-    def __init__(self, config: EnvironmentConfig, calendar: Calendar | None = None) -> None:
-        """If `calendar` is given, the files that `config.calendar` names are not read."""
+    def __init__(
+        self,
+        config: EnvironmentConfig,
+        calendar: Calendar | None = None,
+        nameplates: Nameplate | None = None,
+        fleet_date: date | None = None,
+    ) -> None:
+        """`calendar` and `nameplates` replace the files of `config`. Simulated logs end on `fleet_date`."""
         self._config = config
-        self._calendar = calendar or (read_calendar(config.calendar) if config.calendar else None)
-        self._fitted_models: FittedModelCache | None = None
-        needs_heating = self._calendar is not None and self._calendar.needs_heating
+        self.calendar = calendar or (read_calendar(config.calendar) if config.calendar else None)
+        nameplates_file = config.simulator.nameplates_file
+        self.nameplates = nameplates or (read_nameplates(Path(nameplates_file)) if nameplates_file else None)
+        self._logged_day_indexes = self._list_logged_days(fleet_date)
+        self._controllers: SimulatedControllers | None = None
+        needs_heating = self.calendar is not None and self.calendar.needs_heating
         self.has_heating = needs_heating if config.heating is None else config.heating
+        self._stock = None
+        if not config.simulator.is_distorted_fleet:
+            self._stock = BuildingStock(config.simulator.ranges, self.nameplates, self.has_heating)
+        self.simulator_ranges = self._stock.ranges if self._stock else {}
         self.observation_schema = ALL_YEAR_OBSERVATION_SCHEMA if self.has_heating else OBSERVATION_SCHEMA
         self.observation_names = tuple(self.observation_schema)
         self.action_description = f"cooling setpoint = preferred temperature + {SETPOINT_RANGE} K * action"
@@ -50,42 +71,53 @@ class BuildingTask:
                 f"; on a heating day, heating setpoint = preferred temperature - {SETPOINT_RANGE} K * action"
             )
 
+    def _list_logged_days(self, fleet_date: date | None) -> IntArray | None:
+        """Return the last days up to `fleet_date` that are not held out. The calendar is cyclic."""
+        config = self._config.calendar
+        if config is None or self.calendar is None:
+            if fleet_date:
+                raise InputError(f"fleet.date={fleet_date} requires an [environment.calendar]")
+            return None
+        fleet_date = fleet_date or config.last_day
+        if not config.first_day <= fleet_date <= config.last_day:
+            raise InputError(f"fleet.date={fleet_date} is not within {config.first_day} to {config.last_day}")
+        day_indexes = self.calendar.list_day_indexes("fleet")
+        stop = np.searchsorted(day_indexes, (fleet_date - config.first_day).days, "right")
+        return day_indexes.take(np.arange(stop - LOG_DAY_COUNT, stop), mode="wrap")
+
     @cached_property
     def training_task(self) -> "BuildingTask":
-        """This task, with each fleet member's building replaced by the model that its controller fits.
-
-        With heating, its episodes also draw a calendar's days by importance.
-        """
+        """This task, in which each fleet member trains as its controller does, and on its fitted model."""
         task = copy.copy(self)
-        task._fitted_models = self.create_fitted_models("fleet")
+        task._controllers = self.create_controllers("fleet")
         task.training_task = task
         return task
 
-    def create_fitted_models(self, population: Population) -> FittedModelCache:
-        return FittedModelCache(partial(self._create_logged_problem, population), self._config.seed)
+    def create_controllers(self, population: Population) -> SimulatedControllers:
+        return SimulatedControllers(partial(self._create_logged_problem, population), self._config.seed)
 
     def _create_logged_problem(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> ControlProblem:
-        """Consecutive seeds are consecutive days of a calendar, so a member's log covers only one season."""
-        keys = derive_member_keys(self._config.seed, population, member_indexes)
-        day_indexes = (
-            self._calendar.draw_day_indexes(population, keys, episode_seeds) if self._calendar else None
-        )
+        logged_days = self._logged_day_indexes
+        day_indexes = None if logged_days is None else logged_days[episode_seeds - FIRST_LOG_SEED]
         return self.create_problem(population, member_indexes, episode_seeds, day_indexes)
 
     def list_common_days(self) -> IntArray:
         """Return the held-out `day_indexes` on which reports add up the buildings' loads."""
         return (
-            self._calendar.list_day_indexes("evaluation")
-            if self._calendar
+            self.calendar.list_day_indexes("evaluation")
+            if self.calendar
             else 2 * np.arange(_COMMON_DAY_COUNT) + 1
         )
 
     def _get_model_error(self, population: Population) -> tuple[float, float]:
         """Return the population's (mismatch, diversity)."""
         simulator = self._config.simulator
-        return (simulator.mismatch, simulator.diversity) if population == "simulator" else (0.0, 1.0)
+        if population != "simulator" or not simulator.is_distorted_fleet:
+            return 0.0, 1.0
+        mismatch, diversity = simulator.mismatch, simulator.diversity
+        return 1.0 if mismatch is None else mismatch, 1.0 if diversity is None else diversity
 
     def create_problem(
         self,
@@ -101,49 +133,50 @@ class BuildingTask:
         if day_indexes is not None:
             day_keys = derive_member_keys(self._config.seed, population, day_indexes)
         weather, prices, events = None, None, None
-        if self._calendar:
+        if self.calendar:
             if day_indexes is None:
-                day_indexes = self._calendar.draw_day_indexes(population, episode_keys)
-            weather, prices, events = self._calendar.select_days(day_indexes)
-        buildings = draw_buildings(member_keys, mismatch, diversity, self.has_heating)
+                day_indexes = self.calendar.draw_day_indexes(population, episode_keys)
+            weather, prices, events = self.calendar.select_days(day_indexes)
         weather = weather or days.draw_weather(day_keys, mismatch, diversity)
+        events = events or days.draw_events(weather, day_keys, diversity, self.has_heating)
+        stock = self._stock if population == "simulator" else None
+        if stock:
+            buildings = stock.draw_buildings(member_keys)
+            weather, events = vary_days(weather, events, episode_keys)
+        else:
+            buildings = draw_buildings(member_keys, mismatch, diversity, self.has_heating)
         forecast = days.draw_forecast(weather, episode_keys)
         conditions = days.Days(
             weather=weather,
             forecast=forecast,
             prices=days.draw_prices(member_keys, mismatch, diversity) if prices is None else prices,
-            events=events or days.draw_events(weather, day_keys, diversity, self.has_heating),
+            events=events,
             is_occupied=days.draw_occupancy(buildings, episode_keys, diversity),
             is_heating=days.select_heating_days(buildings.nameplate, forecast),
         )
+        if stock and self.has_heating:
+            conditions = days.draw_other_seasons(
+                buildings.nameplate, conditions, episode_keys, _OTHER_SEASON_SHARE
+            )
         initial_state = days.draw_initial_state(buildings, conditions, episode_keys, diversity)
         return ControlProblem(buildings, conditions, initial_state, self._config.reward)
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> BuildingEpisodes:
-        day_indexes = reward_scales = None
-        if self._fitted_models and self._calendar and self.has_heating and population != "evaluation":
-            member_keys = derive_member_keys(self._config.seed, population, member_indexes)
-            day_indexes, reward_scales = self._day_sampler.draw_days(derive_keys(member_keys, episode_seeds))
-        problem = self.create_problem(population, member_indexes, episode_seeds, day_indexes)
-        if self._fitted_models and population == "fleet":
-            problem = self._fitted_models.replace_buildings(problem, member_indexes)
-        return BuildingEpisodes(problem, reward_scales)
-
-    @cached_property
-    def _day_sampler(self) -> DaySampler:
-        assert self._calendar is not None
-        day_indexes = self._calendar.list_day_indexes("fleet")
-        rows, members = (
-            day_indexes.repeat(_BUILDINGS_PER_DAY),
-            np.tile(np.arange(_BUILDINGS_PER_DAY), len(day_indexes)),
-        )
-        problem = self.create_problem("fleet", members, rows, rows)
-        returns = problem.compute_schedule_returns(baselines.plan_tuned_precooling(problem.days))
-        return DaySampler(day_indexes, np.abs(returns).reshape(len(day_indexes), -1).mean(axis=1))
+        if self._controllers is None or population == "evaluation":
+            return BuildingEpisodes(self.create_problem(population, member_indexes, episode_seeds))
+        if population == "fleet":
+            own_task, building_indexes = self._controllers.create_own_task(member_indexes)
+            return own_task.start_episodes(population, building_indexes, episode_seeds)
+        create_problem = partial(self.create_problem, population)
+        problem, reward_scales = select_costly_days(create_problem, member_indexes, episode_seeds)
+        # Per kW of capacity, so that the largest buildings of the ranges do not dominate the mean.
+        return BuildingEpisodes(problem, reward_scales / problem.buildings.nameplate.cooling_capacity)
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
+        if population == "simulator" and self._stock:
+            return ["simulator"] * len(member_indexes)
         member_keys = derive_member_keys(self._config.seed, population, member_indexes)
         type_indexes = draw_buildings(member_keys, *self._get_model_error(population)).type_indexes
         names = list(BUILDING_TYPES)

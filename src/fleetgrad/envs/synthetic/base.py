@@ -8,11 +8,12 @@ from typing import ClassVar, NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.envs.ranges import Ranges
 from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.policy.spec import ActionKind
 
-_GROUP_STREAM = 100
+_GROUP_STREAM, _RANGE_STREAM = 100, 101
 _TUNING_ROW_COUNT = 512
 _CONSTANT_ACTION_LEVELS = np.linspace(-1, 1, 21)
 
@@ -23,7 +24,10 @@ class Rows(NamedTuple):
     group_indexes: IntArray
     member_keys: Keys
     episode_keys: Keys
-    is_simulator: bool
+    is_distorted: bool
+    """True for the deliberately wrong simulator of a task that declares no ranges."""
+    parameters: dict[str, FloatArray]
+    """Drawn from the declared ranges. Empty outside the simulator."""
 
 
 class FixedLengthEpisodes(ABC):
@@ -61,6 +65,13 @@ class SyntheticTask:
     fleet_shares: tuple[float, ...]
     simulator_shares: tuple[float, ...]
     """Of each group, in the order of `group_names`."""
+    covering_ranges: ClassVar[Ranges]
+
+    def __init__(self, declares_ranges: bool = False) -> None:
+        """With `declares_ranges`, the simulator has `covering_ranges` and equal shares of all groups."""
+        self.simulator_ranges = self.covering_ranges if declares_ranges else {}
+        if declares_ranges:
+            self.simulator_shares = (1 / len(self.group_names),) * len(self.group_names)
 
     @property
     def horizon(self) -> int:
@@ -76,7 +87,14 @@ class SyntheticTask:
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> FixedLengthEpisodes:
         group_indexes, keys = self._draw_members(population, member_indexes)
-        rows = Rows(group_indexes, keys, derive_keys(keys, episode_seeds), population == "simulator")
+        ranges = self.simulator_ranges if population == "simulator" else {}
+        fractions = (draw_uniform(keys, len(ranges), _RANGE_STREAM) + 1) / 2
+        parameters = {
+            name: low + (high - low) * fraction
+            for (name, (low, high)), fraction in zip(ranges.items(), fractions, strict=True)
+        }
+        is_distorted = population == "simulator" and not ranges
+        rows = Rows(group_indexes, keys, derive_keys(keys, episode_seeds), is_distorted, parameters)
         return self.episodes_type(rows)
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:

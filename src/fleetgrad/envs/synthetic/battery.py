@@ -1,6 +1,7 @@
 """A home battery and a car charger. A bad policy loses far more than a good one gains."""
 
 import math
+from typing import ClassVar
 
 import numpy as np
 
@@ -18,7 +19,7 @@ _EXPORT_PRICE, _STORED_ENERGY_PRICE, _SHORTFALL_PRICE, _OVERLOAD_PRICE = 0.04, 0
 class BatteryEpisodes(FixedLengthEpisodes):
     """One day. The two actions set the battery's power and the charger's. The car is due at midnight.
 
-    The learner's simulator has a third of the battery wear, no clouds and no connection limit.
+    Without ranges, the simulator has a third of the battery wear, no clouds and no connection limit.
     """
 
     horizon = 24
@@ -28,13 +29,15 @@ class BatteryEpisodes(FixedLengthEpisodes):
         member, day = draw_uniform(rows.member_keys, 3), draw_uniform(rows.episode_keys, 4)
         peak = np.exp(-(((hours - 18 - 2 * member[0]) / 2.5) ** 2))
         self._prices = 0.15 + (0.3 + 0.15 * day[0]) * peak
-        clearness = 1.0 if rows.is_simulator else 0.6 + 0.4 * day[1]
+        clearness = 1.0 if rows.is_distorted else 0.6 + 0.4 * day[1]
         solar = _SOLAR_PEAKS[rows.group_indexes] * clearness * np.exp(-(((hours - 12) / 3) ** 2))
         noise = draw_uniform(rows.episode_keys, len(hours), stream=1)
         self._loads = (0.7 + 1.5 * peak) * 1.4 ** member[1] * (1 + 0.5 * noise) - solar
         self._stated_limit = _CONNECTION_LIMITS[rows.group_indexes]
-        self._limit = np.inf if rows.is_simulator else self._stated_limit
-        self._wear_price = (0.005 if rows.is_simulator else 0.015) * 1.5 ** member[2]
+        limit_ratio = rows.parameters.get("connection_limit_ratio", np.inf if rows.is_distorted else 1.0)
+        self._limit = limit_ratio * self._stated_limit
+        wear_price = (0.005 if rows.is_distorted else 0.015) * 1.5 ** member[2]
+        self._wear_price = rows.parameters.get("wear_price", wear_price)
         self._charge, self._car_deficit = _BATTERY_KWH * (0.4 + 0.3 * day[2]), 10 + 6 * day[3]
 
     def list_features(self) -> list[FloatArray | float]:
@@ -68,6 +71,7 @@ class BatteryTask(SyntheticTask):
     episodes_type = BatteryEpisodes
     group_names = ("no_solar", "solar", "weak_connection")
     fleet_shares = simulator_shares = (0.5, 0.35, 0.15)
+    covering_ranges: ClassVar = {"wear_price": (0.003, 0.032), "connection_limit_ratio": (0.8, 2.0)}
     observation_names = (
         "battery_charge",
         "car_deficit",

@@ -1,6 +1,7 @@
 """Restocking a shop. Actions, stock and demand are integers, so the task has no derivatives."""
 
 import math
+from typing import ClassVar
 
 import numpy as np
 
@@ -21,7 +22,7 @@ _WEEKLY_AMPLITUDE = 0.6
 class InventoryEpisodes(FixedLengthEpisodes):
     """Three weeks. The action is the count of crates that arrive on the next day.
 
-    The learner's simulator has no weekly cycle, and a fifth less demand than the observation states.
+    Without ranges, the learner's simulator has no weekly cycle, and a fifth less demand than is observed.
     """
 
     horizon = 21
@@ -31,8 +32,10 @@ class InventoryEpisodes(FixedLengthEpisodes):
         self._holding_cost = _HOLDING_COSTS[rows.group_indexes]
         self._shortage_cost = _SHORTAGE_COSTS[rows.group_indexes]
         draws = draw_uniform(rows.episode_keys, self.horizon + 1)
-        cycle = 1 + _WEEKLY_AMPLITUDE * np.sin(np.arange(self.horizon) * math.tau / 7)[:, None]
-        factors = (0.8 if rows.is_simulator else cycle) * (1 + 0.8 * draws[1:])
+        angles = math.tau / 7 * (np.arange(self.horizon)[:, None] + rows.parameters.get("weekday_offset", 0))
+        cycle = 1 + rows.parameters.get("weekly_amplitude", _WEEKLY_AMPLITUDE) * np.sin(angles)
+        level = 0.8 if rows.is_distorted else cycle * rows.parameters.get("demand_ratio", 1)
+        factors = level * (1 + 0.8 * draws[1:])
         self._demands = np.rint(self._mean_demand * factors)
         self._stock = np.rint(self._mean_demand * (2 + draws[0]))
 
@@ -59,6 +62,11 @@ class InventoryTask(SyntheticTask):
     episodes_type = InventoryEpisodes
     group_names = ("low_demand", "high_demand", "perishable")
     fleet_shares = simulator_shares = (0.5, 0.35, 0.15)
+    covering_ranges: ClassVar = {
+        "demand_ratio": (0.7, 1.4),
+        "weekly_amplitude": (0, 0.9),
+        "weekday_offset": (0, 7),
+    }
     observation_names = ("stock", "mean_demand", "holding_cost", "weekday_sine", "weekday_cosine", "day")
     action_size = 4
     action_kind = "discrete"

@@ -1,4 +1,6 @@
-"""Holding a temperature with a mixing valve. An honest minority is absent from the learner's simulator."""
+"""Holding a temperature with a mixing valve. Without ranges, the learner's simulator lacks a minority."""
+
+from typing import ClassVar
 
 import numpy as np
 
@@ -21,8 +23,9 @@ class ValveEpisodes(FixedLengthEpisodes):
     horizon = 16
 
     def __init__(self, rows: Rows) -> None:
-        self._gain = _VALVE_GAINS[rows.group_indexes] * 1.3 ** draw_uniform(rows.member_keys, 1)[0]
-        self._retention = _RETENTIONS[rows.group_indexes]
+        gain = _VALVE_GAINS[rows.group_indexes] * 1.3 ** draw_uniform(rows.member_keys, 1)[0]
+        self._gain = rows.parameters.get("gain", gain)
+        self._retention = rows.parameters.get("retention", _RETENTIONS[rows.group_indexes])
         draws = draw_uniform(rows.episode_keys, self.horizon + 2)
         self._error, self._load, self._noise = 1.5 * draws[0], draws[1], 0.4 * draws[2:]
 
@@ -42,11 +45,18 @@ class ValveTask(SyntheticTask):
     observation_names = ("temperature_error", "load", "retention", "is_reverse_acting")
     action_size = 1
     action_kind = "continuous"
+    covering_ranges: ClassVar = {"gain": (-1, 1), "retention": (0.7, 1)}
 
-    def __init__(self, minority_share: float = 0.1, simulator_minority_share: float = 0.0) -> None:
+    def __init__(
+        self,
+        minority_share: float = 0.1,
+        simulator_minority_share: float = 0.0,
+        declares_ranges: bool = False,
+    ) -> None:
         if not (0 <= minority_share <= 1 and 0 <= simulator_minority_share <= 1):
             raise ValueError(f"{minority_share=} and {simulator_minority_share=} must be in [0, 1]")
         self.fleet_shares, self.simulator_shares = (
             (0.6 * (1 - share), 0.4 * (1 - share), share)
             for share in (minority_share, simulator_minority_share)
         )
+        super().__init__(declares_ranges)
