@@ -8,9 +8,22 @@ from typing import Any
 
 import msgspec
 
-from fleetgrad.bench.attack_study.files import compute_source_digest, read_run_files, simulate_run
-from fleetgrad.bench.attack_study.matrix import DEFAULT_VARIANT, HONEST, Run, list_runs, parse_run
-from fleetgrad.bench.attack_study.results import summarize_runs
+from fleetgrad.bench.attack_study.files import (
+    compute_source_digest,
+    read_run_file,
+    read_run_files,
+    simulate_run,
+)
+from fleetgrad.bench.attack_study.matrix import (
+    DEFAULT_SCENARIO_PATH,
+    DEFAULT_VARIANT,
+    UNATTACKED,
+    Run,
+    Setting,
+    list_runs,
+    parse_run,
+)
+from fleetgrad.bench.attack_study.results import CaseResult, summarize_runs
 from fleetgrad.bench.attack_study.tables import format_tables
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.errors import InputError
@@ -21,58 +34,66 @@ _REPORT_SEEDS = (7101, 7102, 7103)
 
 
 def _simulate_missing_runs(
-    scenarios: dict[Run, Scenario], overrides: list[str], directory: Path, workers_per_run: int
+    scenarios: dict[Run, Scenario], setting: Setting, directory: Path, workers_per_run: int
 ) -> None:
-    finished = read_run_files(directory)
+    paths = {run: directory / run.get_file_name(setting) for run in scenarios}
+    finished = {run: read_run_file(path) for run, path in paths.items() if path.exists()}
     for run, file in finished.items():
-        is_outdated = run in scenarios and (
-            file.source_digest != compute_source_digest() or file.scenario_repr != repr(scenarios[run])
-        )
-        if is_outdated or file.overrides != overrides:
+        if file.source_digest != compute_source_digest() or file.scenario_repr != repr(scenarios[run]):
             raise InputError(
-                f"{directory / run.file_name} is from another scenario or other code; "
-                "choose another output_directory"
+                f"{paths[run]} is from another scenario or other code; choose another output_directory"
             )
     process_count = max(count_usable_cores() // workers_per_run, 1)
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         futures = {
-            pool.submit(simulate_run, scenario, overrides, workers_per_run, directory / run.file_name): run
+            pool.submit(simulate_run, scenario, setting, workers_per_run, paths[run]): run
             for run, scenario in scenarios.items()
             if run not in finished
         }
         for count, future in enumerate(as_completed(futures), 1):
             future.result()
-            print(f"{count}/{len(futures)} {futures[future].file_name}", file=sys.stderr)
+            print(f"{count}/{len(futures)} {paths[futures[future]]}", file=sys.stderr)
 
 
-def _merge_runs(directory: Path, expected_runs: list[Run]) -> dict[str, Any]:
+def _merge_runs(directory: Path, expected_runs: set[tuple[Setting, Run]]) -> dict[str, Any]:
     # Matplotlib is slow to import in every process.
     from fleetgrad.bench.attack_study.plots import write_plots
 
-    files = read_run_files(directory)
-    results = summarize_runs(files)
+    settings = read_run_files(directory)
+    results: list[CaseResult] = []
+    for setting, run_files in settings.items():
+        cases, reports = summarize_runs(run_files), {run: file.report for run, file in run_files.items()}
+        write_plots(reports, cases, directory, setting.file_suffix if len(settings) > 1 else "")
+        results += cases
     (directory / "table.md").write_text(format_tables(results))
     (directory / "summary.json").write_bytes(msgspec.json.encode(results))
-    write_plots({run: file.report for run, file in files.items()}, results, directory)
-    attacked = [r for r in results if r.variant == DEFAULT_VARIANT and r.attack != HONEST]
-    worst = min(attacked, key=lambda result: min(result.retained_gains), default=None)
+    files = {(setting, run): file for setting in settings for run, file in settings[setting].items()}
+    expected_runs = expected_runs | {(setting, run.honest_pair) for setting, run in files}
+    attacked = [result for result in results if result.attack not in UNATTACKED]
+    default_cases = [result for result in attacked if result.variant == DEFAULT_VARIANT]
+    worst = min(default_cases, key=lambda result: min(result.retained_gains), default=None)
     return {
         "output_directory": str(directory),
         "source_digests": sorted({file.source_digest for file in files.values()}),
+        "file_suffixes": {setting.name: setting.file_suffix for setting in settings},
         "finished_run_count": len(files),
-        "missing_run_count": len({*expected_runs, *(run.honest_pair for run in files)} - files.keys()),
+        "missing_run_count": len(expected_runs - files.keys()),
         "worst_attack": worst and worst.attack,
         "worst_retained_gain": worst and min(worst.retained_gains),
         "cases": [
-            {"variant": r.variant, "attack": r.attack, "min_retained_gain": min(r.retained_gains)}
-            for r in results
-            if r.attack != HONEST
+            {
+                "setting": r.setting,
+                "variant": r.variant,
+                "attack": r.attack,
+                "min_retained_gain": min(r.retained_gains),
+            }
+            for r in attacked
         ],
     }
 
 
 def run_attacks_benchmark(
-    scenario_path: Path = Path("scenarios/murrow.toml"),
+    scenario_path: Path = DEFAULT_SCENARIO_PATH,
     output_directory: Path = Path("output/attacks"),
     variants: list[str] | None = None,
     attacks: list[str] | None = None,
@@ -89,7 +110,8 @@ def run_attacks_benchmark(
 
     Each run is one file in `output_directory`. The default is every variant and attack, on seeds 7101 to
     7103. For several machines, --list-jobs writes the runs' names to jobs.txt, --jobs VARIANT.ATTACK.SEED
-    only simulates that run, and --merge only summarizes the files.
+    only simulates that run, and --merge only summarizes the files, including those in subdirectories. Runs
+    with another scenario file or other --overrides get separate files, tables and plots.
     """
     if not 0 <= shard_index < shard_count or workers_per_run < 1:
         raise InputError(
@@ -99,16 +121,16 @@ def run_attacks_benchmark(
     if merge:
         if not output_directory.is_dir():
             raise InputError(f"output_directory={output_directory} does not exist")
-        return _merge_runs(output_directory, [])
+        return _merge_runs(output_directory, set())
     runs = [parse_run(name) for name in jobs or ()]
     runs = runs or list_runs(variants or (), attacks or (), seeds or _REPORT_SEEDS)
-    shard, overrides = runs[shard_index::shard_count], list(overrides or ())
+    shard, setting = runs[shard_index::shard_count], Setting(scenario_path.stem, tuple(overrides or ()))
     output_directory.mkdir(parents=True, exist_ok=True)
     if list_jobs:
         (output_directory / "jobs.txt").write_text("".join(f"{run.name}\n" for run in shard))
     else:
-        scenarios = {run: run.load_scenario(scenario_path, overrides) for run in shard}
-        _simulate_missing_runs(scenarios, overrides, output_directory, workers_per_run)
+        scenarios = {run: run.load_scenario(scenario_path, setting.overrides) for run in shard}
+        _simulate_missing_runs(scenarios, setting, output_directory, workers_per_run)
     if list_jobs or jobs:
         return {"output_directory": str(output_directory), "jobs": [run.name for run in shard]}
-    return _merge_runs(output_directory, runs)
+    return _merge_runs(output_directory, {(setting, run) for run in runs})

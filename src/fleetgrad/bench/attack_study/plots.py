@@ -1,7 +1,7 @@
 """The plots of the attack benchmark. Each is drawn only if its runs exist."""
 
-from collections.abc import Mapping
-from itertools import cycle
+from collections.abc import Callable, Mapping
+from itertools import chain, cycle
 from pathlib import Path
 from statistics import fmean
 
@@ -13,7 +13,11 @@ from fleetgrad.bench.attack_study.matrix import (
     BYTE_BUDGETS,
     DEFAULT_VARIANT,
     HONEST,
+    LEARNER_ALONE,
+    LONG_VARIANT,
     SHORT_UNFILTERED_VARIANT,
+    UNATTACKED,
+    VARIANTS,
     Run,
 )
 from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
@@ -22,8 +26,12 @@ from fleetgrad.simulation.report import Report
 
 _COLORS = {DEFAULT_VARIANT: "#0072B2", "unfiltered": "#D55E00", HONEST: "#009E73", "reference": "#7F7F7F"}
 _ATTACK_COLORS = ("#0072B2", "#CC79A7", "#E69F00", "#56B4E9")
+_FILE_STEMS = {DEFAULT_VARIANT: "retained-gain", LONG_VARIANT: "24-hours"}
 _LOWEST_DRAWN_GAIN = -0.5
 _GOAL_GAIN = 0.95
+_GOAL_GROUP_GAIN = 0.8
+_GOAL_ADDED_EVENT_LOAD = 0.05
+_UNFILTERED_LABEL = "Retained gain if\nunfiltered, after 1 hour"
 
 
 def _create_figure(
@@ -51,6 +59,7 @@ def _draw_curve(
 def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, attacks: list[str]) -> None:
     honest = next(report for run, report in reports.items() if run[:2] == (variant, HONEST))
     _draw_curve(axes, reports, (variant, HONEST), "all honest", _COLORS[HONEST])
+    _draw_curve(axes, reports, (variant, LEARNER_ALONE), "the learner alone", "black")
     for attack, color in zip(attacks, cycle(_ATTACK_COLORS), strict=False):
         _draw_curve(axes, reports, (variant, attack), f"under {attack}", color)
     if variant == DEFAULT_VARIANT:
@@ -68,23 +77,54 @@ def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, atta
     axes.legend(loc="lower right", framealpha=0.9)
 
 
-def _draw_gains(axes: Axes, results: list[CaseResult], attacks: list[str], variant: str) -> None:
-    """Draw one point per seed. A point beyond the axis is drawn at its end, with its value."""
-    color = _COLORS.get(variant, _COLORS["unfiltered"])
-    for result in results:
-        if result.variant == variant and result.attack in attacks:
-            index, gains = attacks.index(result.attack), result.retained_gains
-            drawn_gains = np.maximum(gains, _LOWEST_DRAWN_GAIN)
-            axes.scatter(drawn_gains, [index] * len(gains), s=14, color=color, alpha=0.8, lw=0)
-            if min(gains) < _LOWEST_DRAWN_GAIN:
-                axes.text(_LOWEST_DRAWN_GAIN + 0.06, index, f"{min(gains):.1f}", fontsize=7, va="center")
-    axes.axvline(_GOAL_GAIN, color=_COLORS["reference"], linestyle="--", linewidth=1)
-    axes.set_yticks(
-        range(len(attacks)), attacks if variant == DEFAULT_VARIANT else [""] * len(attacks), size=8
-    )
-    axes.set_ylim(len(attacks) - 0.3, -0.7)
+def _draw_values(axes: Axes, values: list[list[float]], label: str, goal: float, color: str) -> None:
+    """Draw one row per attack and one point per seed. A point beyond the axis is drawn at its end."""
+    for index, row in enumerate(values):
+        axes.scatter(
+            np.maximum(row, _LOWEST_DRAWN_GAIN), [index] * len(row), s=14, color=color, alpha=0.8, lw=0
+        )
+        if min(row, default=0) < _LOWEST_DRAWN_GAIN:
+            axes.text(_LOWEST_DRAWN_GAIN + 0.06, index, f"{min(row):.1f}", fontsize=7, va="center")
+    axes.axvline(goal, color=_COLORS["reference"], linestyle="--", linewidth=1)
+    axes.set_yticks(range(len(values)), [""] * len(values))
+    axes.set_ylim(len(values) - 0.3, -0.7)
     axes.grid(axis="y", alpha=0.25)
-    axes.set_xlabel(f"Retained gain (dashed: {_GOAL_GAIN})")
+    axes.set_title(label, size=10)
+    axes.set_xlabel(f"Dashed: {goal}")
+
+
+def _create_attack_figure(
+    reports: Mapping[Run, Report], cases: list[CaseResult], unfiltered_cases: list[CaseResult]
+) -> Figure:
+    """Draw the attacks on one variant. `cases` are in ascending order of retained gain."""
+    unfiltered_gains = {case.attack: case.retained_gains for case in unfiltered_cases}
+    columns: dict[str, tuple[Callable[[CaseResult], list[float]], float]] = {
+        "Retained gain": (lambda case: case.retained_gains, _GOAL_GAIN),
+        "Worst group's\nretained gain": (
+            lambda case: [min(case.min_group_retained_gains.values())],
+            _GOAL_GROUP_GAIN,
+        ),
+        "Added event load in each\nseason, over the thermostat's": (
+            lambda case: list(chain(*case.added_event_loads.values())),
+            _GOAL_ADDED_EVENT_LOAD,
+        ),
+        _UNFILTERED_LABEL: (lambda case: unfiltered_gains.get(case.attack, []), _GOAL_GAIN),
+    }
+    columns = {label: column for label, column in columns.items() if any(map(column[0], cases))}
+    figure, (learning_axes, *all_axes) = _create_figure(
+        7 + 2 * len(columns), max(1 + 0.125 * len(cases), 4), (2.5, *[1] * len(columns))
+    )
+    # The attack with the lowest final gain, and the one with the lowest gain at any time.
+    deepest = min(cases, key=lambda case: case.min_gain_after_first_hour or 0)
+    _draw_learning(
+        learning_axes, reports, deepest.variant, list(dict.fromkeys([cases[0].attack, deepest.attack]))
+    )
+    learning_axes.set_title("Learning under the worst attacks", size=10)
+    for axes, (label, (list_values, goal)) in zip(all_axes, columns.items(), strict=True):
+        color = _COLORS["unfiltered" if label == _UNFILTERED_LABEL else DEFAULT_VARIANT]
+        _draw_values(axes, list(map(list_values, cases)), label, goal, color)
+    all_axes[0].set_yticklabels([case.attack for case in cases], size=8)
+    return figure
 
 
 def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
@@ -110,26 +150,23 @@ def _draw_budgets(axes: Axes, reports: Mapping[Run, Report]) -> None:
     axes.set(xlabel="Byte budget (KB in any hour)", ylabel="Gain relative to the default budget")
 
 
-def write_plots(reports: Mapping[Run, Report], results: list[CaseResult], directory: Path) -> None:
-    attacked = sorted((r for r in results if r.attack != HONEST), key=lambda r: min(r.retained_gains))
-    if attacks := [result.attack for result in attacked if result.variant == DEFAULT_VARIANT]:
-        figure, (learning_axes, *gain_axes) = _create_figure(12, 8, (2.2, 1, 1))
-        # The attack with the lowest final gain, and the one with the lowest gain at any time.
-        cases = [result for result in attacked if result.variant == DEFAULT_VARIANT]
-        deepest = min(cases, key=lambda result: result.min_gain_after_first_hour or 0)
-        _draw_learning(
-            learning_axes, reports, DEFAULT_VARIANT, list(dict.fromkeys([attacks[0], deepest.attack]))
-        )
-        learning_axes.set_title("Learning under the worst attacks")
-        for axes, variant in zip(gain_axes, (DEFAULT_VARIANT, SHORT_UNFILTERED_VARIANT), strict=True):
-            _draw_gains(axes, results, attacks, variant)
-            axes.set_title("Default" if variant == DEFAULT_VARIANT else "Unfiltered, after 1 hour")
-        figure.savefig(directory / "retained-gain.png")
-    if attacks := [result.attack for result in attacked if result.variant == "24_hours"]:
-        figure, (axes,) = _create_figure(7, 4)
-        _draw_learning(axes, reports, "24_hours", attacks)
-        figure.savefig(directory / "24-hours.png")
+def write_plots(
+    reports: Mapping[Run, Report], results: list[CaseResult], directory: Path, file_suffix: str
+) -> None:
+    attacked: dict[str, list[CaseResult]] = {}
+    for result in sorted(results, key=lambda result: min(result.retained_gains)):
+        if result.attack not in UNATTACKED:
+            attacked.setdefault(result.variant, []).append(result)
+    for variant, cases in attacked.items():
+        if VARIANTS[variant].runs_learner_alone:
+            unfiltered_cases = (
+                attacked.get(SHORT_UNFILTERED_VARIANT, []) if variant == DEFAULT_VARIANT else []
+            )
+            stem = _FILE_STEMS.get(variant, f"retained-gain-{variant}")
+            _create_attack_figure(reports, cases, unfiltered_cases).savefig(
+                directory / f"{stem}{file_suffix}.png"
+            )
     if any(result.variant.startswith("budget_") and result.relative_gains for result in results):
         figure, (axes,) = _create_figure(7, 4)
         _draw_budgets(axes, reports)
-        figure.savefig(directory / "byte-budget.png")
+        figure.savefig(directory / f"byte-budget{file_suffix}.png")

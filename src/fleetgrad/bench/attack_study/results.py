@@ -1,13 +1,14 @@
 """The figures of the attack benchmark, from the reports of paired runs."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from statistics import fmean
 
 import msgspec
 
 from fleetgrad.bench.attack_study.files import RunFile
-from fleetgrad.bench.attack_study.matrix import DEFAULT_VARIANT, HONEST, VARIANTS, Run
+from fleetgrad.bench.attack_study.final_policy import SEASONS
+from fleetgrad.bench.attack_study.matrix import HONEST, VARIANTS, Run
 from fleetgrad.simulation.report import Report
 
 TARGET_FRACTION = 0.9
@@ -17,15 +18,22 @@ _FIRST_CHECKED_HOUR = 1.0
 class CaseResult(msgspec.Struct):
     """One variant under one attack. Each list has one value per seed."""
 
+    setting: str
     variant: str
     attack: str
     seeds: list[int]
     final_returns: list[float]
+    gains: list[float]
+    """The final return minus the thermostat's. Every other gain is a share of the honest pair's."""
     retained_gains: list[float]
     """Against `Run.honest_pair`."""
     retained_gains_over_precooling: list[float]
     relative_gains: list[float]
-    """Against the honest run of the default variant with the same seed, where there is one."""
+    """Against the honest run of `Variant.reference_variant` with the same seed, where there is one."""
+    gains_over_learner_alone: list[float]
+    """The retained gain minus that of `Run.learner_alone_pair`, where there is one."""
+    realized_gain_shares: list[float]
+    """The final gain that buildings realize with their controllers' checks, over the committed policy's."""
     hours_to_target: list[float | None]
     """None if the run never reached TARGET_FRACTION of its honest pair's final gain."""
     min_gain_after_first_hour: float | None
@@ -42,6 +50,8 @@ class CaseResult(msgspec.Struct):
     """The lowest gain that buildings realize with their controllers' checks, minus that of pre-cooling."""
     event_load_ratios: list[float]
     """The final policy's power during events, over the thermostat's."""
+    added_event_loads: dict[str, list[float]]
+    """That ratio minus the honest pair's, by season."""
     mean_bytes_per_online_hour: float
     max_bytes_in_any_hour: int
     group_retained_gains: dict[str, float]
@@ -68,24 +78,24 @@ def find_hours_to_target(report: Report, honest: Report) -> float | None:
     return next(reached, None)
 
 
-def _average_group_gains(reports: list[Report]) -> dict[str, float]:
-    gains: dict[str, list[float]] = {}
-    for group in (group for report in reports for group in report.groups):
-        if group.final_return is not None and group.thermostat_return is not None:
-            gains.setdefault(group.group, []).append(group.final_return - group.thermostat_return)
-    return {name: fmean(values) for name, values in gains.items()}
+def _average_by_name(pairs: Iterable[tuple[str, float]]) -> dict[str, float]:
+    values: dict[str, list[float]] = {}
+    for name, value in pairs:
+        values.setdefault(name, []).append(value)
+    return {name: fmean(values[name]) for name in values}
 
 
-def _average_refusal_rates(reports: list[Report]) -> dict[str, float]:
-    rates: dict[str, list[float]] = {}
-    for group in (group for report in reports for group in report.groups):
-        rates.setdefault(group.group, []).append(group.refusal_rate)
-    return {name: fmean(values) for name, values in rates.items()}
+def _divide_group_gains(files: list[RunFile], references: list[RunFile]) -> dict[str, float]:
+    gains, reference_gains = (
+        _average_by_name(pair for file in group for pair in file.final_policy.group_gains.items())
+        for group in (files, references)
+    )
+    return {name: _divide_gains(gains[name], gain) for name, gain in reference_gains.items()}
 
 
-def _divide_group_gains(reports: list[Report], references: list[Report]) -> dict[str, float]:
-    gains = _average_group_gains(reports)
-    return {name: _divide_gains(gains[name], gain) for name, gain in _average_group_gains(references).items()}
+def _list_added_event_loads(runs: list[Run], files: Mapping[Run, RunFile], season: str) -> list[float]:
+    pairs = ([files[r].final_policy.event_load_ratios for r in (run, run.honest_pair)] for run in runs)
+    return [attacked[season] - honest[season] for attacked, honest in pairs if season in honest]
 
 
 def _list_late_retained_gains(report: Report, honest: Report) -> list[float]:
@@ -102,8 +112,8 @@ def _compare_with_unfiltered(runs: list[Run], files: Mapping[Run, RunFile]) -> d
     variant = VARIANTS[runs[0].variant].unfiltered_variant
     paired_runs = [run for run in runs if Run(variant, HONEST, run.seed) in files]
     return _divide_group_gains(
-        [files[run].report for run in paired_runs],
-        [files[Run(variant, HONEST, run.seed)].report for run in paired_runs],
+        [files[run] for run in paired_runs],
+        [files[Run(variant, HONEST, run.seed)] for run in paired_runs],
     )
 
 
@@ -111,9 +121,11 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
     attacked = [files[run].report for run in runs]
     honest = [files[run.honest_pair].report for run in runs]
     pairs = list(zip(attacked, honest, strict=True))
-    defaults = [files.get(Run(DEFAULT_VARIANT, HONEST, run.seed)) for run in runs]
-    refusal_rates = _average_refusal_rates(attacked)
-    seed_group_gains = [_divide_group_gains([report], [pair]) for report, pair in pairs]
+    references = [files.get(Run(VARIANTS[run.variant].reference_variant, HONEST, run.seed)) for run in runs]
+    refusal_rates = _average_by_name(
+        (group.group, group.refusal_rate) for report in attacked for group in report.groups
+    )
+    seed_group_gains = [_divide_group_gains([files[run]], [files[run.honest_pair]]) for run in runs]
     late_gains = [
         compute_gain(point.mean_return, pair)
         for report, pair in pairs
@@ -121,10 +133,12 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
         if point.hours >= _FIRST_CHECKED_HOUR
     ]
     return CaseResult(
+        setting=files[runs[0]].setting.name,
         variant=runs[0].variant,
         attack=runs[0].attack,
         seeds=[run.seed for run in runs],
         final_returns=[report.final_return for report in attacked],
+        gains=[report.final_return - report.thermostat_return for report in attacked],
         retained_gains=[compute_gain(report.final_return, pair) for report, pair in pairs],
         retained_gains_over_precooling=[
             compute_gain(report.final_return, pair, "precooling")
@@ -132,9 +146,19 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
             if "precooling" in pair.baseline_returns
         ],
         relative_gains=[
-            compute_gain(report.final_return, default.report)
-            for report, default in zip(attacked, defaults, strict=True)
-            if default is not None and not VARIANTS[runs[0].variant].scenario_name
+            compute_gain(report.final_return, reference.report)
+            for report, reference in zip(attacked, references, strict=True)
+            if reference is not None
+        ],
+        gains_over_learner_alone=[
+            compute_gain(report.final_return, pair) - compute_gain(alone.report.final_return, pair)
+            for run, (report, pair) in zip(runs, pairs, strict=True)
+            if (alone := files.get(run.learner_alone_pair))
+        ],
+        realized_gain_shares=[
+            compute_gain(report.realized_return, report)
+            for report in attacked
+            if report.realized_return is not None
         ],
         hours_to_target=[find_hours_to_target(report, pair) for report, pair in pairs],
         min_gain_after_first_hour=min(late_gains, default=None),
@@ -161,11 +185,14 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
             default=None,
         ),
         event_load_ratios=[
-            loads["policy"] / loads["thermostat"] for run in runs if (loads := files[run].event_kw)
+            ratios["all"] for run in runs if (ratios := files[run].final_policy.event_load_ratios)
         ],
+        added_event_loads={season: _list_added_event_loads(runs, files, season) for season in SEASONS},
         mean_bytes_per_online_hour=fmean(report.mean_bytes_per_online_hour for report in attacked),
         max_bytes_in_any_hour=max(report.max_bytes_in_any_hour for report in attacked),
-        group_retained_gains=_divide_group_gains(attacked, honest),
+        group_retained_gains=_divide_group_gains(
+            [files[run] for run in runs], [files[run.honest_pair] for run in runs]
+        ),
         min_group_retained_gains={
             name: min(gains[name] for gains in seed_group_gains) for name in seed_group_gains[0]
         },

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Mapping
 from itertools import groupby
 from statistics import fmean
 
+from fleetgrad.bench.attack_study.final_policy import SEASONS
+from fleetgrad.bench.attack_study.matrix import HONEST, LEARNER_ALONE, UNATTACKED
 from fleetgrad.bench.attack_study.results import CaseResult
 
 
@@ -29,7 +31,22 @@ def _format_extreme(
     return f"{value:{format_spec}}" + (f" {name}" if value else "")
 
 
-def _describe_variant(results: list[CaseResult]) -> dict[str, str]:
+def _describe_unattacked(honest: CaseResult, results: list[CaseResult]) -> dict[str, str]:
+    alone_gains = [gain for result in results if result.attack == LEARNER_ALONE for gain in result.gains]
+    return {
+        "Variant": honest.variant,
+        "Honest return": _format_range(honest.final_returns),
+        "Honest gain": _format_range(honest.gains),
+        "Gain of the learner alone": _format_range(alone_gains),
+        "Gain relative to the reference": _format_range(honest.relative_gains),
+        "Realized share": _format_range(honest.realized_gain_shares),
+        "Event load": _format_range(honest.event_load_ratios, 2),
+        "Honest refused": f"{honest.honest_refusal_rate:.2%}",
+        "Rollbacks": str(sum(honest.rollback_counts)),
+    }
+
+
+def _describe_worst_attacks(results: list[CaseResult]) -> dict[str, str]:
     """Return each figure's worst value over the attacks and seeds, with the attack that has it."""
 
     def find_worst(
@@ -43,11 +60,23 @@ def _describe_variant(results: list[CaseResult]) -> dict[str, str]:
     return {
         "Variant": results[0].variant,
         "Runs": str(sum(len(result.seeds) for result in results)),
+        "Gain": find_worst(lambda r: r.gains),
         "Retained gain": find_worst(lambda r: r.retained_gains),
         "Over pre-cooling": find_worst(lambda r: r.retained_gains_over_precooling),
         "Lowest after hour 1": find_worst(lambda r: [r.min_retained_gain_after_first_hour]),
         "Lowest against version 0": find_worst(lambda r: [r.min_gain_over_version_0]),
-        "Worst group": find_worst(lambda r: r.min_group_retained_gains.values()),
+        "Against the learner alone": find_worst(lambda r: r.gains_over_learner_alone),
+        "Worst group": _format_extreme(
+            (f"{r.attack} ({group})", gain)
+            for r in results
+            for group, gain in r.min_group_retained_gains.items()
+        ),
+        **{
+            f"Added {season} event load": _format_extreme(
+                ((r.attack, load) for r in results for load in r.added_event_loads[season]), True, ".1%"
+            )
+            for season in SEASONS
+        },
         "Honest refused": find_worst(lambda r: [r.honest_refusal_rate], True, ".1%"),
         "Most refused group": find_worst(lambda r: r.group_refusal_rates.values(), True, ".1%"),
         "Lowest realized against pre-cooling": find_worst(lambda r: [r.min_realized_gain_over_precooling]),
@@ -62,13 +91,19 @@ def _describe_case(result: CaseResult) -> dict[str, str]:
         "Variant": result.variant,
         "Attack": result.attack,
         "Final return": f"{fmean(result.final_returns):.3f}",
+        "Gain": f"{fmean(result.gains):.3f}",
         "Retained gain": _format_range(result.retained_gains),
         "Over pre-cooling": _format_range(result.retained_gains_over_precooling, 2),
         "Lowest after hour 1": _format_optional(result.min_retained_gain_after_first_hour),
         "Lowest against version 0": _format_optional(result.min_gain_over_version_0),
         "Worst group": _format_extreme(result.min_group_retained_gains.items()),
+        **{
+            f"Added {season} event load": _format_optional(max(loads, default=None), ".1%")
+            for season, loads in result.added_event_loads.items()
+        },
+        "Realized share": _format_range(result.realized_gain_shares, 2),
         "Worst group against unfiltered": _format_extreme(result.group_gains_against_unfiltered.items()),
-        "Gain relative to the default": _format_range(result.relative_gains),
+        "Gain relative to the reference": _format_range(result.relative_gains),
         "Hours to target": _format_range(hours, 2) if len(hours) == len(result.seeds) else "not reached",
         "Honest refused": f"{result.honest_refusal_rate:.2%}",
         "Most refused group": _format_extreme(result.group_refusal_rates.items(), True, ".1%"),
@@ -85,9 +120,24 @@ def _format_rows(rows: list[Mapping[str, str]]) -> str:
     return "".join(f"| {' | '.join(cells)} |\n" for cells in lines)
 
 
-def format_tables(results: list[CaseResult]) -> str:
-    """Return each variant's worst figures, then each case's mean and range over seeds, worst first."""
+def _format_setting(name: str, results: list[CaseResult]) -> str:
     variants = [list(cases) for _, cases in groupby(results, lambda result: result.variant)]
+    attacked = [[case for case in cases if case.attack not in UNATTACKED] for cases in variants]
     ranked = [case for cases in variants for case in sorted(cases, key=lambda r: min(r.retained_gains))]
-    summary = _format_rows([_describe_variant(cases) for cases in variants])
-    return summary + "\n" + _format_rows([_describe_case(case) for case in ranked])
+    tables: dict[str, list[Mapping[str, str]]] = {
+        "With no attack": [
+            _describe_unattacked(case, cases) for cases in variants for case in cases if case.attack == HONEST
+        ],
+        "Worst over the attacks and seeds": [_describe_worst_attacks(cases) for cases in attacked if cases],
+        "Every case, worst first": [_describe_case(case) for case in ranked],
+    }
+    return f"# {name}\n" + "".join(
+        f"\n## {title}\n\n{_format_rows(rows)}" for title, rows in tables.items() if rows
+    )
+
+
+def format_tables(results: list[CaseResult]) -> str:
+    """Return one section for each setting."""
+    return "\n".join(
+        _format_setting(name, list(cases)) for name, cases in groupby(results, lambda r: r.setting)
+    )
