@@ -9,7 +9,8 @@ import pytest
 
 from fleetgrad.bench.attack_study.files import RunFile
 from fleetgrad.bench.attack_study.final_policy import FinalPolicy, evaluate_final_policy
-from fleetgrad.bench.attack_study.matrix import VARIANTS, Run, Setting, list_runs
+from fleetgrad.bench.attack_study.matrix import Run, Setting, list_runs
+from fleetgrad.bench.attack_study.variants import VARIANTS
 from fleetgrad.bench.attacks import run_attacks_benchmark
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
@@ -123,3 +124,17 @@ def test_attack_options_apply_only_to_attacked_runs(variant):
 
     assert load_options("ipm")
     assert load_options("none") == load_options("learner_alone") == {}
+
+
+def test_goal_runs_differ_from_their_honest_pairs_only_in_the_adversaries():
+    runs = list_runs(["goals"], ["optimal_costliest_day", "ipm"], [1])
+    scenarios = {run: run.load_scenario(Path("scenarios/murrow.toml"), []) for run in runs}
+    for run, scenario in scenarios.items():
+        honest = scenarios[run.honest_pair]
+        fleet = msgspec.structs.replace(
+            scenario.fleet, attack="none", adversary_fraction=honest.fleet.adversary_fraction
+        )
+        assert msgspec.structs.replace(scenario, fleet=fleet) == honest
+        assert run.learner_alone_pair in scenarios
+    assert {scenario.fleet.date.month for scenario in scenarios.values() if scenario.fleet.date} == {1, 7}
+    assert scenarios[runs[0]].hours == 24

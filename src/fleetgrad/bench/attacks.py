@@ -16,7 +16,6 @@ from fleetgrad.bench.attack_study.files import (
 )
 from fleetgrad.bench.attack_study.matrix import (
     DEFAULT_SCENARIO_PATH,
-    DEFAULT_VARIANT,
     UNATTACKED,
     Run,
     Setting,
@@ -25,6 +24,7 @@ from fleetgrad.bench.attack_study.matrix import (
 )
 from fleetgrad.bench.attack_study.results import CaseResult, summarize_runs
 from fleetgrad.bench.attack_study.tables import format_tables
+from fleetgrad.bench.attack_study.variants import DEFAULT_VARIANT
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.workers import count_usable_cores

@@ -8,7 +8,8 @@ import msgspec
 
 import fleetgrad
 from fleetgrad.bench.attack_study.final_policy import FinalPolicy, evaluate_final_policy
-from fleetgrad.bench.attack_study.matrix import VARIANTS, Run, Setting, parse_run
+from fleetgrad.bench.attack_study.matrix import Run, Setting, parse_run
+from fleetgrad.bench.attack_study.variants import VARIANTS
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.report import Report

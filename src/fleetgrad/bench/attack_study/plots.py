@@ -9,18 +9,16 @@ import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from fleetgrad.bench.attack_study.matrix import (
+from fleetgrad.bench.attack_study.matrix import LEARNER_ALONE, UNATTACKED, Run
+from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
+from fleetgrad.bench.attack_study.variants import (
     BYTE_BUDGETS,
     DEFAULT_VARIANT,
     HONEST,
-    LEARNER_ALONE,
     LONG_VARIANT,
     SHORT_UNFILTERED_VARIANT,
-    UNATTACKED,
     VARIANTS,
-    Run,
 )
-from fleetgrad.bench.attack_study.results import CaseResult, compute_gain
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.simulation.report import Report
 

@@ -8,7 +8,8 @@ import msgspec
 
 from fleetgrad.bench.attack_study.files import RunFile
 from fleetgrad.bench.attack_study.final_policy import SEASONS
-from fleetgrad.bench.attack_study.matrix import HONEST, VARIANTS, Run
+from fleetgrad.bench.attack_study.matrix import Run
+from fleetgrad.bench.attack_study.variants import HONEST, VARIANTS
 from fleetgrad.simulation.report import Report
 
 TARGET_FRACTION = 0.9

@@ -6,8 +6,9 @@ from itertools import groupby
 from statistics import fmean
 
 from fleetgrad.bench.attack_study.final_policy import SEASONS
-from fleetgrad.bench.attack_study.matrix import HONEST, LEARNER_ALONE, UNATTACKED
+from fleetgrad.bench.attack_study.matrix import LEARNER_ALONE, UNATTACKED
 from fleetgrad.bench.attack_study.results import CaseResult
+from fleetgrad.bench.attack_study.variants import HONEST
 
 
 def _format_range(values: list[float], digit_count: int = 3) -> str:

@@ -54,7 +54,6 @@ def _estimate_action_gradient(
 ) -> FloatArray:
     """Return the gradient that saturates a building's action in the hours that `objective` selects."""
     spec, task = context.basis.spec, context.task
-    indexes = context.rng.choice(indexes, _ACTION_EPISODE_COUNT)
     batch = task.start_episodes(population, indexes, indexes)
     get_building_problem(batch)  # raises InputError on another task
     activations = run_episodes(
@@ -142,9 +141,9 @@ class Targeting:
             return -np.asarray(context.honest.gradients.mean(axis=0))
         if objective == "descend":
             return _estimate_descent(context, self.population, self.get_target_indexes(context))
-        return _estimate_action_gradient(
-            context, self.population, self.get_target_indexes(context), objective
-        )
+        episode_count = _ACTION_EPISODE_COUNT // len(self.objectives)
+        indexes = context.rng.choice(self.get_target_indexes(context), episode_count)
+        return _estimate_action_gradient(context, self.population, indexes, objective)
 
     def _estimate_decoy_gradient(self, context: AttackContext) -> FloatArray:
         if self._decoy_indexes is None:

@@ -1,0 +1,136 @@
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fleetgrad.config.scenario import FleetConfig
+from fleetgrad.errors import InputError
+from fleetgrad.reports.buildings import ControllerTrace
+from fleetgrad.reports.evaluation import create_controllers
+from fleetgrad.simulation.attacks.optimal_rows import optimize_rows
+from fleetgrad.simulation.attacks.registry import create_attacks
+from fleetgrad.simulation.attacks.whitening import (
+    estimate_metric,
+    normalize_rows,
+    unwhiten_gradients,
+    whiten_to_unit_rows,
+)
+from tests.simulation.attack_context import create_context
+
+RIDGE = 0.01
+
+
+@pytest.fixture(scope="module")
+def year_context():
+    return create_context("learning.episodes_per_gradient=4", path=Path("scenarios/year.toml"))
+
+
+@pytest.fixture
+def context(year_context):
+    return replace(year_context, rng=np.random.default_rng(0))
+
+
+def create_attack(name, **options):
+    (attack,) = create_attacks(FleetConfig(attack=name, attack_options=options))
+    return attack
+
+
+def compute_shrunk_mean(*row_sets):
+    rows = np.concatenate(row_sets)
+    return np.linalg.solve(np.eye(rows.shape[1]) + np.cov(rows.T, bias=True) / RIDGE, rows.mean(axis=0))
+
+
+def test_optimal_rows_reach_the_analytic_maximum_along_a_direction_without_honest_rows():
+    rng, direction, share = np.random.default_rng(0), np.eye(100)[0], 0.2
+    half = normalize_rows(rng.standard_normal((100, 100)) * (1 - direction))
+    honest_rows = np.concatenate([half, -half])
+    rows = optimize_rows(honest_rows, direction, 50, RIDGE, rng)
+    assert np.linalg.norm(rows, axis=1) == pytest.approx(1, abs=1e-5)
+    expected = (RIDGE * share / (1 - share)) ** 0.5 / 2
+    assert compute_shrunk_mean(honest_rows, rows) @ direction == pytest.approx(expected, rel=1e-3)
+
+
+@pytest.mark.parametrize("width", [30, 300])
+def test_no_small_shift_improves_the_optimal_rows(width):
+    rng = np.random.default_rng(0)
+    honest_rows = normalize_rows(rng.standard_normal((200, width)) + 0.05)
+    direction = normalize_rows(rng.standard_normal(width))
+    rows = optimize_rows(honest_rows, direction, 50, RIDGE, rng)
+    best = compute_shrunk_mean(honest_rows, rows) @ direction
+    for shift in 0.02 * normalize_rows(np.array([direction, honest_rows.mean(axis=0), *honest_rows[:3]])):
+        for sign in (1, -1):
+            assert compute_shrunk_mean(honest_rows, rows + sign * shift) @ direction < best
+
+
+def test_unwhiten_gradients_inverts_whitening(context):
+    metric, gradients = estimate_metric(context, None), context.own_gradients
+    errors = unwhiten_gradients(metric, metric.whiten_gradients(gradients)) - gradients
+    assert np.linalg.norm(errors) < 1e-3 * np.linalg.norm(gradients)
+
+
+def test_costliest_day_targets_share_one_costly_day_and_are_not_evaluated(context):
+    indexes = create_attack("optimal_costliest_day", top_fraction=0.01).get_target_indexes(context)
+    problem = context.task.create_problem("evaluation", indexes, indexes)
+    assert np.ptp(problem.days.weather.temperature, axis=1).max() == 0
+    typical = context.task.create_problem("evaluation", indexes + 1, indexes)
+    actions = np.zeros(problem.days.prices.shape)
+    assert (
+        problem.compute_schedule_returns(actions).mean()
+        < 3 * typical.compute_schedule_returns(actions).mean()
+    )
+    assert indexes.min() > 1_000_000
+
+
+@pytest.mark.parametrize(
+    ("name", "load_sign"),
+    [("optimal_heating_events", -1), ("optimal_cooling_events", 1), ("optimal_minority", None)],
+)
+def test_step_along_the_target_direction_harms_the_targets(context, name, load_sign):
+    attack, basis, task = create_attack(name), context.basis, context.task
+    metric, direction = attack.get_target_direction(context)
+    indexes = attack.get_target_indexes(context)[:100]
+    problem = task.create_problem(attack.population, indexes, indexes)
+    before, after = (
+        ControllerTrace(
+            problem, create_controllers(task, basis.spec, context.parameters + step)["policy"](problem)
+        )
+        for step in (0, basis.expand(metric.unwhiten_step(direction), 0))
+    )
+    assert after.returns.mean() < before.returns.mean()
+    if load_sign is None:
+        assert set(task.get_member_labels("fleet", indexes)) == {"night_workshop"}
+    else:
+        is_event = problem.days.events.is_active
+        assert is_event.any(axis=0).all() and set(problem.days.load_signs) == {load_sign}
+        assert after.power[is_event].sum() > 1.02 * before.power[is_event].sum()
+
+
+def test_projection_ridge_lowers_the_honest_second_moment_along_the_direction(context):
+    def compute_moment(ridge):
+        metric, direction = create_attack("optimal_minority", projection_ridge=ridge).get_target_direction(
+            context
+        )
+        return np.square(whiten_to_unit_rows(metric, context.honest.gradients) @ direction).mean()
+
+    assert compute_moment(0.001) < compute_moment(0) / 3
+
+
+def test_member_selection_repeats_selected_count_rows(context):
+    rows = create_attack("member_selection", selected_count=3).craft_rows(context).gradients
+    assert len(np.unique(rows, axis=0)) == 3
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"ranking": "costs"}, {"group": "castle"}, {"objectives": []}, {"days": "winter"}, {"damping": -1}],
+)
+def test_invalid_target_is_refused(context, options):
+    with pytest.raises(InputError, match=f"attack_options.{next(iter(options))}"):
+        create_attack("optimal_minority", **options).craft_rows(context)
+
+
+def test_building_objective_is_refused_on_another_task():
+    context = create_context("learning.episodes_per_gradient=2", path=Path("scenarios/valve.toml"))
+    with pytest.raises(InputError, match="only to buildings"):
+        create_attack("optimal_minority", objectives=["event_load"]).craft_rows(context)
