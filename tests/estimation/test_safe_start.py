@@ -7,12 +7,10 @@ from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.updates import UpdateSource
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
-from fleetgrad.estimation.building_model.baselines import plan_tuned_precooling
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
 from fleetgrad.protocol.messages import Fetch
-from fleetgrad.simulation.device_checks import DeviceChecks, RatedVersion
 from fleetgrad.storage.archive import Archive
 
 TASK = create_task(load_scenario(None).environment)
@@ -107,15 +105,3 @@ def test_version_0_imitates_a_function_of_the_unscaled_observations_of_any_task(
 def test_invalid_schedule_is_refused_with_the_cause(tmp_path, overrides, message):
     with pytest.raises(InputError, match=message):
         create_genesis_entry(load_scenario(None, overrides).job)
-
-
-def test_buildings_realize_the_best_version_until_a_rollback_and_then_their_schedule():
-    checks = DeviceChecks(TASK, None, plan_tuned_precooling, 64)
-    schedule_returns = TASK.compute_baseline_returns(INDEXES[:64], INDEXES[:64])["precooling"]
-    good = RatedVersion(schedule_returns + 1, np.zeros(4), follows_rollback=False)
-    # Only the first of the four sampled buildings is unharmed, so only it acts on this version.
-    harmful = RatedVersion(schedule_returns - 50 * INDEXES[:64], -100.0 * INDEXES[:4], follows_rollback=False)
-    realizations = checks.compute_realizations([good, harmful, harmful._replace(follows_rollback=True)])
-    returns, _, shares = np.transpose(realizations)
-    np.testing.assert_allclose(returns - schedule_returns.mean(), [1, 0.75, 0], atol=1e-9)
-    assert shares.tolist() == [1, 0.25, 0.25]

@@ -31,11 +31,11 @@ from fleetgrad.estimation.day_records import DayRecord, create_days, stack_value
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.estimation.own_building import OwnBuildingTask, Reward
 from fleetgrad.estimation.version_check import (
-    CHECK_SEEDS,
+    BAND_EDGE_ACTION,
     Choice,
-    choose_controller,
-    rate_policy,
-    rate_schedule,
+    draw_general_days,
+    plan_band_edge,
+    vary_today,
 )
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
@@ -220,7 +220,12 @@ class BuildingController:
         """Return the setpoints of a version or of the schedule, or None if neither acts."""
         if not today.has_plan:
             return None
-        if policy and policy.may_act and (acting_policy := self._choose_policy(policy)):
+        choice, acting_policy = Choice.OWN_THERMOSTAT, None
+        if policy and policy.may_act:
+            choice, acting_policy = self._check_version(policy, today)
+        if choice == Choice.BAND_EDGE:
+            return self._rules.convert_action(BAND_EDGE_ACTION, bool(today.is_heating), "fallback")
+        if acting_policy:
             parameters = self._basis.reconstruct(acting_policy.coefficients)
             observations = today.compute_observations(self._nameplate, hour)
             action = select_actions(self._basis.spec, parameters, observations).item()
@@ -237,20 +242,22 @@ class BuildingController:
             logger.error("withholding gradients: fault=%s", fault.name)
         self.fault = fault
 
-    def _choose_policy(self, latest: Policy) -> Policy | None:
-        """Return the version that may act according to the model, or None for the schedule."""
+    def _check_version(self, latest: Policy, today: DayRecord) -> tuple[Choice, Policy | None]:
+        """Return what may act according to the model, and keep the better of the two versions."""
         best = self._best_policy
-        if best and not latest.min_valid_version <= best.version <= latest.version:
-            best = self._best_policy = None
-        problem = self._get_task(latest).create_problem(CHECK_SEEDS)
-        best_rating, latest_rating = (
-            rate_policy(problem, self._basis.spec, self._basis.reconstruct(policy.coefficients)).item()
-            if policy
-            else -math.inf
-            for policy in (best, latest)
+        if not (best and latest.min_valid_version <= best.version <= latest.version):
+            best, self._best_policy = latest, None
+        task, spec = self._get_task(latest), self._basis.spec
+        parameters = [self._basis.reconstruct(policy.coefficients) for policy in (best, latest)]
+        days = vary_today(task, create_days([today]), today.start_temperatures[:1])
+        ratings = list(
+            map(days.rate_schedule, (self._schedule or self._rules.plan_own_actions, plan_band_edge))
         )
-        schedule = self._schedule or self._rules.plan_own_actions
-        choice = choose_controller(rate_schedule(problem, schedule).item(), best_rating, latest_rating)
-        if choice == Choice.LATEST_VERSION and latest_rating > best_rating:
-            self._best_policy = latest
-        return (None, best, latest)[choice]
+        ratings += [days.rate_policy(spec, values) for values in parameters]
+        choice = Choice(days.choose_controllers(np.array(ratings)).item())
+        self._best_policy = best
+        if best.version != latest.version:
+            general_days = draw_general_days(task)
+            best_rating, latest_rating = (general_days.rate_policy(spec, values) for values in parameters)
+            self._best_policy = latest if latest_rating > best_rating else best
+        return choice, (None, None, best, latest)[choice]

@@ -98,6 +98,8 @@ class EvaluationConfig(Section, frozen=True):
     episode_count: Annotated[int, Meta(ge=1, le=1_000_000)] = 2000
     """Held-out episodes, each in its own building."""
     interval_rounds: Count = 10
+    checked_building_count: Count | None = None
+    """How many of them run the controller's check of each version. If None, one in 16."""
 
 
 class Scenario(JobConfig, frozen=True):

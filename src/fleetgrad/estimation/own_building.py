@@ -16,7 +16,7 @@ from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import ControlProblem, RewardWeights
 from fleetgrad.estimation.day_selection import select_costly_days
 from fleetgrad.estimation.episode_source import Population
-from fleetgrad.estimation.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
 
 LOG_DAY_COUNT = 28
 _SYNTHETIC_EVENT_DAY_COUNT = 14
@@ -65,15 +65,23 @@ class OwnBuildingTask:
             np.where(is_logged, logged.events.is_active, synthetic.is_active),
             np.where(is_logged, logged.events.announcement_hour, synthetic.announcement_hour),
         )
-        buildings = select_rows(self.models, rows).create_parameters(select_rows(self.nameplate, rows))
         conditions = replace(
             logged, weather=weather, forecast=days.draw_forecast(weather, keys), events=events
         )
         temperatures = self.midnight_temperatures[day_indexes]
         if other_season_share and logged.is_heating is not None:
-            conditions = days.draw_other_seasons(buildings.nameplate, conditions, keys, other_season_share)
+            conditions = days.draw_other_seasons(
+                select_rows(self.nameplate, rows), conditions, keys, other_season_share
+            )
             temperatures = np.where(conditions.is_heating == logged.is_heating, temperatures, np.nan)
-        state = days.draw_initial_state(buildings, conditions, keys, 1.0, temperatures)
+        return self.create_day_problem(rows, conditions, keys, temperatures)
+
+    def create_day_problem(
+        self, building_indexes: IntArray, conditions: days.Days, keys: Keys, midnight_temperatures: FloatArray
+    ) -> ControlProblem:
+        nameplate = select_rows(self.nameplate, building_indexes)
+        buildings = select_rows(self.models, building_indexes).create_parameters(nameplate)
+        state = days.draw_initial_state(buildings, conditions, keys, 1.0, midnight_temperatures)
         return ControlProblem(buildings, conditions, state, self.reward)
 
     def start_episodes(

@@ -1,6 +1,7 @@
 """What held-out buildings realize when each controller checks the versions on its own fitted model."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -9,22 +10,36 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.problem import ControlProblem
+from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.estimation.version_check import (
-    CHECK_SEEDS,
     Choice,
-    choose_controller,
-    rate_policy,
-    rate_schedule,
+    RatingDays,
+    draw_general_days,
+    plan_band_edge,
+    vary_today,
 )
 from fleetgrad.policy.spec import PolicySpec
+
+_EPISODES_PER_CHECKED_BUILDING = 16
+
+
+class Candidate(NamedTuple):
+    """A version or a thermostat. Each array's last axis is the checked building."""
+
+    actions: FloatArray
+    """In the true building, by hour."""
+    day_ratings: FloatArray
+    """Before and after the announcement of the day's events."""
+    general_ratings: FloatArray
 
 
 class RatedVersion(NamedTuple):
     returns: FloatArray
     """Of every evaluation episode, in the true buildings."""
-    ratings: FloatArray
-    """The result of `DeviceChecks.rate_version`."""
+    candidate: Candidate
     follows_rollback: bool
 
 
@@ -35,44 +50,84 @@ class Realization(NamedTuple):
 
 
 class DeviceChecks:
-    """Runs the check in as many of the evaluation's buildings as cost one more evaluation."""
+    """Runs the controller's check in the first `building_count` buildings of the evaluation.
 
-    def __init__(self, task: BuildingTask, spec: PolicySpec, schedule: Schedule, episode_count: int) -> None:
-        self._task, self._spec, self._schedule = task, spec, schedule
+    Without a `schedule`, an occupant's own thermostat holds the preferred temperature.
+    """
+
+    def __init__(
+        self,
+        task: BuildingTask,
+        spec: PolicySpec,
+        schedule: Schedule | None,
+        episode_count: int,
+        building_count: int | None = None,
+    ) -> None:
+        self._task, self._spec = task, spec
+        self._schedules: list[Schedule] = [schedule or (lambda days: 0 * days.prices), plan_band_edge]
         self._indexes = np.arange(episode_count)
-        self._sample_size = -(-episode_count // len(CHECK_SEEDS))
+        self._sample = self._indexes[: building_count or -(-episode_count // _EPISODES_PER_CHECKED_BUILDING)]
 
     @cached_property
     def _problem(self) -> ControlProblem:
-        members = np.arange(self._sample_size).repeat(len(CHECK_SEEDS))
-        own_task, building_indexes = self._task.create_controllers("evaluation").create_own_task(members)
-        return own_task.create_problem(np.tile(CHECK_SEEDS, self._sample_size), building_indexes)
+        return self._task.create_problem("evaluation", self._sample, self._sample)
 
-    def rate_version(self, parameters: FloatArray) -> FloatArray:
-        return rate_policy(self._problem, self._spec, parameters)
+    @cached_property
+    def _rating_days(self) -> tuple[list[RatingDays], RatingDays]:
+        """Today before and after the announcement of its events, and the general days."""
+        own_task, _ = self._task.create_controllers("evaluation").create_own_task(self._sample)
+        days, temperatures = self._problem.days, self._problem.initial_state[0]
+        no_events = days.events._replace(is_active=np.zeros_like(days.events.is_active))
+        plans = (replace(days, events=no_events), days)
+        return [vary_today(own_task, plan, temperatures) for plan in plans], draw_general_days(own_task)
+
+    def rate_version(self, parameters: FloatArray) -> Candidate:
+        (plans, general_days), episodes = self._rating_days, BuildingEpisodes(self._problem)
+        compute_deployed_returns(self._spec, parameters, episodes, HOUR_COUNT)
+        return Candidate(
+            np.array(episodes.actions),
+            np.array([days.rate_policy(self._spec, parameters) for days in plans]),
+            general_days.rate_policy(self._spec, parameters),
+        )
+
+    def _rate_schedule(self, schedule: Schedule) -> Candidate:
+        ratings = np.array([days.rate_schedule(schedule) for days in self._rating_days[0]])
+        actions = plan_schedule_actions(schedule, self._problem.days)
+        return Candidate(actions, ratings, np.full(len(self._sample), -np.inf))
 
     def compute_realizations(self, versions: Sequence[RatedVersion]) -> list[Realization]:
         """Return the outcome at each of the successive `versions`, which are all that the controllers see.
 
-        The return is the schedule's over all episodes, plus the sample's mean gain over the schedule.
+        A controller that changes its choice at an announcement takes the new candidate's remaining actions.
         """
-        problem = self._task.create_problem("evaluation", self._indexes, self._indexes)
-        schedule_returns = problem.compute_schedule_returns(
-            plan_schedule_actions(self._schedule, problem.days)
-        )
-        schedule_ratings = rate_schedule(self._problem, self._schedule)
-        all_returns = np.array([schedule_returns, *(version.returns for version in versions)])
-        sample = np.arange(self._sample_size)
-        best_ratings, best_rows = np.full(len(sample), -np.inf), np.zeros_like(sample)
-        realizations = []
-        for row, version in enumerate(versions, 1):
-            if version.follows_rollback:
-                best_ratings[:] = -np.inf
-            choices = np.array(list(map(choose_controller, schedule_ratings, best_ratings, version.ratings)))
-            rows, is_latest = np.choose(choices, [0, best_rows, row]), choices == Choice.LATEST_VERSION
-            returns = schedule_returns.mean() + all_returns[rows, sample] - schedule_returns[sample]
-            standard_error = float(returns.std()) / len(sample) ** 0.5
-            realizations.append(Realization(float(returns.mean()), standard_error, float(is_latest.mean())))
-            is_best = is_latest & (version.ratings > best_ratings)
-            best_ratings[is_best], best_rows[is_best] = version.ratings[is_best], row
+        own, edge = map(self._rate_schedule, self._schedules)
+        best = absent = edge._replace(day_ratings=np.full_like(edge.day_ratings, -np.inf))
+        all_days = self._task.create_problem("evaluation", self._indexes, self._indexes)
+        references = [all_days.compute_schedule_returns(plan_band_edge(all_days.days))]
+        is_announced, realizations = self._problem.days.events.announcement_hour <= HOURS, []
+        for returns, latest, follows_rollback in versions:
+            candidates = (own, edge, best := absent if follows_rollback else best, latest)
+            early_choices, late_choices = (
+                days.choose_controllers(np.array([candidate.day_ratings[index] for candidate in candidates]))
+                for index, days in enumerate(self._rating_days[0])
+            )
+            choices = np.where(is_announced, late_choices, early_choices)
+            actions = np.choose(choices, [candidate.actions for candidate in candidates])
+            references.append(returns)
+            estimate = _estimate_mean(self._problem.compute_schedule_returns(actions), references)
+            realizations.append(Realization(*estimate, float((choices == Choice.LATEST_VERSION).mean())))
+            is_better = latest.general_ratings > best.general_ratings
+            best = Candidate(*(np.where(is_better, *pair) for pair in zip(latest, best, strict=True)))
         return realizations
+
+
+def _estimate_mean(sample_returns: FloatArray, references: Sequence[FloatArray]) -> tuple[float, float]:
+    """Return the mean of all episodes and its standard error. The closest reference is a control variate.
+
+    The first reference is harmless. One with a lower mean may do harm that the sample lacks, and is not used.
+    """
+    count = len(sample_returns)
+    harmless = [returns for returns in references if returns.mean() >= references[0].mean()]
+    reference = min(harmless, key=lambda returns: float((sample_returns - returns[:count]).std()))
+    differences = sample_returns - reference[:count]
+    return float(reference.mean() + differences.mean()), float(differences.std()) / count**0.5

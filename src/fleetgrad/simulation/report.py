@@ -15,7 +15,7 @@ from fleetgrad.envs.task import Task
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.imitation import load_schedule
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.simulation.device_checks import DeviceChecks, RatedVersion
+from fleetgrad.simulation.device_checks import Candidate, DeviceChecks, RatedVersion
 from fleetgrad.simulation.statistics import FleetStatistics
 
 
@@ -84,12 +84,17 @@ class RunRecorder:
             task.compute_baseline_returns, self._episode_indexes, self._episode_indexes
         )
         self._evaluations: list[tuple[float, int, Future[FloatArray]]] = []
-        self._device_checks = (
-            DeviceChecks(task, spec, load_schedule(scenario.policy), len(self._episode_indexes))
-            if isinstance(task, BuildingTask)
-            else None
-        )
-        self._ratings: dict[int, Future[FloatArray]] = {}
+        self._device_checks = None
+        if isinstance(task, BuildingTask):
+            has_schedule = scenario.policy.initial_schedule not in ("", "none")
+            schedule, evaluation = (
+                load_schedule(scenario.policy) if has_schedule else None,
+                scenario.evaluation,
+            )
+            self._device_checks = DeviceChecks(
+                task, spec, schedule, evaluation.episode_count, evaluation.checked_building_count
+            )
+        self._ratings: dict[int, Future[Candidate]] = {}
 
     @property
     def thermostat_return(self) -> float:

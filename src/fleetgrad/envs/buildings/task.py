@@ -101,6 +101,10 @@ class BuildingTask:
     ) -> ControlProblem:
         logged_days = self._logged_day_indexes
         day_indexes = None if logged_days is None else logged_days[episode_seeds - FIRST_LOG_SEED]
+        if self.calendar and population == "evaluation":  # such a log ends before the member's evaluation day
+            member_keys = derive_member_keys(self._config.seed, population, member_indexes)
+            stop = self.calendar.draw_day_indexes(population, derive_keys(member_keys, member_indexes))
+            day_indexes = (stop - LOG_DAY_COUNT + episode_seeds - FIRST_LOG_SEED) % self.calendar.day_count
         return self.create_problem(population, member_indexes, episode_seeds, day_indexes)
 
     def list_common_days(self) -> IntArray:

@@ -16,7 +16,7 @@ class BuildingEpisodes:
         self.transitions: list[Transition] = []
         self._state = problem.initial_state
         self._observer = Observer(problem.buildings.nameplate, problem.days, self._state[0])
-        self._actions: list[FloatArray] = []
+        self.actions: list[FloatArray] = []
         self._carried_gradients = np.zeros((3, self._state.shape[1]))
         self._backpropagated_count = 0
 
@@ -30,7 +30,7 @@ class BuildingEpisodes:
         bounded_actions = np.minimum(np.maximum(actions[:, 0], -1.0, dtype=np.float64), 1.0)
         discomfort = self.transitions[-1].discomfort if hour else 0.0
         transition = self.problem.advance_hour(hour, self._state, bounded_actions, discomfort)
-        self._actions.append(bounded_actions)
+        self.actions.append(bounded_actions)
         self.transitions.append(transition)
         self._state = transition.state
         self._observer.record_hour(transition.state[0], transition.cooling)
@@ -48,7 +48,7 @@ class BuildingEpisodes:
         hour = len(self.transitions) - self._backpropagated_count
         temperature_gradients, cooling_gradients = self._observer.backpropagate_hour(observation_gradients)
         self._carried_gradients[0] += temperature_gradients
-        actions, transition = self._actions[hour], self.transitions[hour]
+        actions, transition = self.actions[hour], self.transitions[hour]
         action_gradients = self.problem.backpropagate_hour(
             hour, actions, transition, reward_gradients, cooling_gradients, self._carried_gradients
         )
