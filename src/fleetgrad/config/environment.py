@@ -112,6 +112,8 @@ class EnvironmentConfig(Section, frozen=True):
     calendar: CalendarConfig | None = None
     heating: bool | None = None
     """Whether the heat pumps also heat. By default they do if the calendar has cold weather."""
+    homes: bool = False
+    """Homes with staged on/off equipment or furnaces, in place of heat pumps that hold any setpoint exactly."""
 
     options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies it)
     """Keyword arguments of the environment's constructor."""
@@ -128,8 +130,12 @@ class EnvironmentConfig(Section, frozen=True):
     def __post_init__(self) -> None:
         if self.seed >= 2**63:
             raise InputError(f"seed={self.seed} exceeds 2**63 - 1")
+        if self.homes and (self.heating is False or self.simulator.is_distorted_fleet):
+            raise InputError(
+                "homes=true conflicts with heating=false, simulator.mismatch and simulator.diversity"
+            )
         for field in structs.fields(self)[2:]:
-            is_building_field = field.name in ("reward", "simulator", "calendar", "heating")
+            is_building_field = field.name in ("reward", "simulator", "calendar", "heating", "homes")
             if field.name == "simulator" and self.simulator == SimulatorConfig(ranges=self.simulator.ranges):
                 continue  # any task can have ranges
             is_set = getattr(self, field.name) not in (field.default, {})

@@ -5,6 +5,7 @@ from datetime import date
 from fleetgrad.config.environment import BUILDINGS, EnvironmentConfig
 from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.envs.homes.task import HomeTask
 from fleetgrad.envs.task import Task
 from fleetgrad.estimation.building_model.population import Nameplate
 
@@ -22,7 +23,7 @@ def create_task(
     Without `scales_by_samples`, only bounds give the observation scaling, as for jobs before release 0.5.0.
     """
     if config.name == BUILDINGS:
-        return BuildingTask(config, calendar, nameplates, fleet_date)
+        return (HomeTask if config.homes else BuildingTask)(config, calendar, nameplates, fleet_date)
     from fleetgrad.envs.gymnasium_task import create_external_task  # importing Gymnasium takes 0.1 s
 
     return create_external_task(config, scales_by_samples)

@@ -12,6 +12,7 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.estimation.building_model import days
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.fitting import FittedModels, select_rows
+from fleetgrad.estimation.building_model.home_problem import create_control_problem
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import ControlProblem, RewardWeights
 from fleetgrad.estimation.day_selection import select_costly_days
@@ -47,6 +48,7 @@ class OwnBuildingTask:
     midnight_temperatures: FloatArray
     """Indoors, at the start of each logged day. NaN if unknown."""
     reward: RewardWeights
+    observation_size: int | None = None
 
     def create_problem(
         self, episode_seeds: IntArray, building_indexes: IntArray | int = 0, other_season_share: float = 0.0
@@ -82,7 +84,7 @@ class OwnBuildingTask:
         nameplate = select_rows(self.nameplate, building_indexes)
         buildings = select_rows(self.models, building_indexes).create_parameters(nameplate)
         state = days.draw_initial_state(buildings, conditions, keys, 1.0, midnight_temperatures)
-        return ControlProblem(buildings, conditions, state, self.reward)
+        return create_control_problem(buildings, conditions, state, self.reward)
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
@@ -90,4 +92,5 @@ class OwnBuildingTask:
         def create_training_problem(building_indexes: IntArray, seeds: IntArray) -> ControlProblem:
             return self.create_problem(seeds, building_indexes, _OTHER_SEASON_SHARE)
 
-        return BuildingEpisodes(*select_costly_days(create_training_problem, member_indexes, episode_seeds))
+        problem, reward_scales = select_costly_days(create_training_problem, member_indexes, episode_seeds)
+        return BuildingEpisodes(problem, reward_scales, self.observation_size)

@@ -61,7 +61,7 @@ class RatingDays:
         return self._average_days(self.problem.compute_schedule_returns(actions))
 
     def rate_policy(self, spec: PolicySpec, parameters: FloatArray) -> FloatArray:
-        episodes = BuildingEpisodes(self.problem)
+        episodes = BuildingEpisodes(self.problem, observation_size=spec.observation_size)
         return self._average_days(compute_deployed_returns(spec, parameters, episodes, HOUR_COUNT))
 
     def choose_controllers(self, ratings: FloatArray) -> IntArray:

@@ -32,14 +32,18 @@ class ControllerTrace:
     """
 
     def __init__(self, problem: ControlProblem, transitions: list[Transition]) -> None:
-        states, _, self.power, violations, rewards, _ = map(np.array, zip(*transitions, strict=True))
+        states, _, self.power, violations, rewards, _, fuel_costs = map(
+            np.array, zip(*transitions, strict=True)
+        )
         self.returns = rewards.sum(axis=0)
         self.indoor_temperature = problem.days.load_signs * (
             states[:, 0] - problem.buildings.nameplate.preferred_temperature
         )
         self.discomfort = (violations * problem.occupied_hours).sum(axis=0)
-        stored_heat = (problem.model.capacitances * (states[-1] - problem.initial_state)).sum(axis=0)
+        capacitances = problem.model.capacitances
+        stored_heat = (capacitances * (states[-1] - problem.initial_state)[: len(capacitances)]).sum(axis=0)
         self.cost = (self.power * problem.days.prices).sum(axis=0) + problem.stored_heat_price * stored_heat
+        self.cost += fuel_costs.sum(axis=0)
         self.energy = self.power.sum(axis=0) + stored_heat / problem.stored_heat_efficiency
 
     def select_rows(self, rows: BoolArray | slice) -> "ControllerTrace":

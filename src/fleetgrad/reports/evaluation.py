@@ -72,7 +72,7 @@ def _evaluate_buildings(
     problem = task.create_problem("evaluation", indexes, indexes)
     controllers = create_controllers(task, spec, parameters)
     records = {name: ControllerTrace(problem, run_day(problem)) for name, run_day in controllers.items()}
-    if include_bound:
+    if include_bound and not problem.buildings.home:  # no linear program bounds equipment that cycles
         bounds, temperatures = solve_optimal_temperatures(problem)
         records["perfect_foresight"] = ControllerTrace(
             problem, problem.run_setpoints(temperatures, temperatures)

@@ -1,5 +1,6 @@
 """The load of many buildings on common days, on which they share the weather and the events."""
 
+import copy
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -55,7 +56,9 @@ class FleetLoad:
 
 def continue_problem(problem: ControlProblem, previous_day: list[Transition]) -> ControlProblem:
     """Return `problem` with the initial state in which `previous_day` ended."""
-    return ControlProblem(problem.buildings, problem.days, previous_day[-1].state, problem.reward)
+    problem = copy.copy(problem)
+    problem.initial_state = previous_day[-1].state
+    return problem
 
 
 def simulate_fleet_load(

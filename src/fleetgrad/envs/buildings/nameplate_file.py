@@ -14,11 +14,14 @@ _RANGES = {
     "preferred_temperature": (10, 35, "°C"),
     "comfort_priority": (0.01, 100, "times the discomfort weight"),
     "floor_area": (5, 100_000, "m²"),
-    "cooling_capacity": (0.1, 2000, "kW"),
+    "cooling_capacity": (0, 2000, "kW"),
     "estimated_heat_loss": (0.001, 20, "kW/K"),
     "estimated_capacitance": (0.1, 10_000, "kWh/K"),
-    "heating_capacity": (0.1, 2000, "kW"),
+    "heating_capacity": (0, 2000, "kW"),
     "backup_capacity": (0, 2000, "kW"),
+    "furnace_capacity": (0, 2000, "kW"),
+    "fuel_price": (0, 1e6, "currency units per kWh"),
+    "backup_droop": (0.1, 10, "K"),
 }
 """(lowest, highest, unit). A house's values in °F, Btu/h, W/K or kJ/K lie outside them."""
 

@@ -1,6 +1,7 @@
 """The buildings of the learner's simulator: the operator's ranges and nameplates, with no building types."""
 
 from dataclasses import replace
+from typing import ClassVar
 
 import numpy as np
 
@@ -8,7 +9,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.envs.ranges import Ranges, override_ranges
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.fitting import select_rows
-from fleetgrad.estimation.building_model.population import Buildings, Nameplate
+from fleetgrad.estimation.building_model.population import Buildings, Nameplate, compute_design_load
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 _LOG_UNIFORM_RANGES: Ranges = {
@@ -32,17 +33,21 @@ _UNIFORM_RANGES: Ranges = {
     "vacancy_start_hour": (0, 24),
     "vacancy_hours": (-6, 16),  # a building with a negative draw is always occupied
 }
-_DESIGN_TEMPERATURE_DIFFERENCE, _DESIGN_IRRADIANCE = 12.0, 0.7  # K and kW/m²
 _NAMEPLATE_SHARE = 0.5
 """The other members cover buildings that the file omits or misstates."""
 _NAMEPLATE_STREAM = 10
 
 
 class BuildingStock:
+    extra_ranges: ClassVar[Ranges] = {}
+    """Uniform ranges that a subclass adds or replaces."""
+
     def __init__(self, range_overrides: Ranges, nameplates: Nameplate | None, has_heating: bool) -> None:
-        self.ranges = override_ranges({**_LOG_UNIFORM_RANGES, **_UNIFORM_RANGES}, range_overrides)
+        self.ranges = override_ranges(
+            {**_LOG_UNIFORM_RANGES, **_UNIFORM_RANGES, **self.extra_ranges}, range_overrides
+        )
         for name, (low, _) in self.ranges.items():
-            if name in _LOG_UNIFORM_RANGES and low <= 0:
+            if name in (*_LOG_UNIFORM_RANGES, "output_ratio") and low <= 0:
                 raise InputError(f"environment.simulator.ranges.{name} starts at {low}; expected above 0")
         self._nameplates, self._has_heating = nameplates, has_heating
 
@@ -54,6 +59,9 @@ class BuildingStock:
             else low + (high - low) * fraction
             for (name, (low, high)), fraction in zip(self.ranges.items(), fractions, strict=True)
         }
+
+    def _equip_buildings(self, nameplate: Nameplate, values: dict[str, FloatArray], keys: Keys) -> Nameplate:
+        return nameplate
 
     def draw_buildings(self, member_keys: Keys) -> Buildings:
         """Draw each parameter independently, then fit a share of the buildings to random nameplates."""
@@ -71,8 +79,7 @@ class BuildingStock:
             1000 / (area * values[f"{name}_conductance"]) for name in ("coupling", "envelope", "ventilation")
         )
         aperture, heat_loss = area * values["solar_aperture"], 1 / ventilation + 1 / (coupling + conduction)
-        design_load = _DESIGN_TEMPERATURE_DIFFERENCE * heat_loss + _DESIGN_IRRADIANCE * aperture + gain
-        capacity = design_load * values["sizing_factor"]
+        capacity = compute_design_load(heat_loss, aperture, gain) * values["sizing_factor"]
         backup_capacity = heat_loss * np.maximum(values["backup_temperature_difference"], 0)
         buildings = Buildings(
             nameplate=Nameplate(
@@ -98,6 +105,9 @@ class BuildingStock:
             vacancy_hours=values["vacancy_hours"],
             lift_sensitivity=1.0,
         )
+        buildings = replace(
+            buildings, nameplate=self._equip_buildings(buildings.nameplate, values, member_keys)
+        )
         if self._nameplates is None:
             return buildings
         nameplate = _substitute_nameplates(buildings.nameplate, self._nameplates, member_keys)
@@ -107,7 +117,7 @@ class BuildingStock:
 def _substitute_nameplates(drawn: Nameplate, listed: Nameplate, member_keys: Keys) -> Nameplate:
     chances, fractions = (draw_uniform(member_keys, 2, _NAMEPLATE_STREAM + 1) + 1) / 2
     selected = select_rows(listed, (fractions * len(listed.floor_area)).astype(np.int64))
-    size_ratio = selected.cooling_capacity / drawn.cooling_capacity
+    size_ratio = selected.reference_capacity / drawn.reference_capacity
     fields = {}
     for name, values in vars(drawn).items():
         if values is not None:
@@ -124,7 +134,7 @@ def _scale_to_nameplate(buildings: Buildings, nameplate: Nameplate) -> Buildings
     loss_ratio = nameplate.estimated_heat_loss / drawn.estimated_heat_loss
     area_ratio = nameplate.floor_area / drawn.floor_area
     # Equipment that is large for its heat loss is evidence of large gains.
-    gain_ratio = area_ratio**0.5 * nameplate.cooling_capacity / drawn.cooling_capacity / loss_ratio**0.5
+    gain_ratio = area_ratio**0.5 * nameplate.reference_capacity / drawn.reference_capacity / loss_ratio**0.5
     wall_resistance = (buildings.coupling_resistance + buildings.envelope_resistance) / loss_ratio
     share = buildings.coupling_resistance / (buildings.coupling_resistance + buildings.envelope_resistance)
     coupling = np.minimum(

@@ -19,11 +19,16 @@ from fleetgrad.estimation.building_model import baselines, days
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA, OBSERVATION_SCHEMA
-from fleetgrad.estimation.building_model.population import BUILDING_TYPES, Nameplate, draw_buildings
+from fleetgrad.estimation.building_model.population import (
+    BUILDING_TYPES,
+    Buildings,
+    Nameplate,
+    draw_buildings,
+)
 from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem
 from fleetgrad.estimation.day_selection import select_costly_days
 from fleetgrad.estimation.episode_source import Population
-from fleetgrad.estimation.hashing import derive_keys, derive_member_keys
+from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys
 from fleetgrad.estimation.own_building import LOG_DAY_COUNT
 from fleetgrad.policy.spec import ActionKind
 
@@ -42,6 +47,8 @@ class BuildingTask:
     has_derivatives = True
     action_std = 0.05
     """Exploration noise of 0.25 K. More biases the deployed policy away from the comfort limit."""
+    _type_names = tuple(BUILDING_TYPES)
+    _heating_schema = ALL_YEAR_OBSERVATION_SCHEMA
 
     def __init__(
         self,
@@ -57,19 +64,33 @@ class BuildingTask:
         self.nameplates = nameplates or (read_nameplates(Path(nameplates_file)) if nameplates_file else None)
         self._logged_day_indexes = self._list_logged_days(fleet_date)
         self._controllers: SimulatedControllers | None = None
-        needs_heating = self.calendar is not None and self.calendar.needs_heating
+        needs_heating = config.homes or (self.calendar is not None and self.calendar.needs_heating)
         self.has_heating = needs_heating if config.heating is None else config.heating
-        self._stock = None
-        if not config.simulator.is_distorted_fleet:
-            self._stock = BuildingStock(config.simulator.ranges, self.nameplates, self.has_heating)
+        self._stock = None if config.simulator.is_distorted_fleet else self._create_stock()
         self.simulator_ranges = self._stock.ranges if self._stock else {}
-        self.observation_schema = ALL_YEAR_OBSERVATION_SCHEMA if self.has_heating else OBSERVATION_SCHEMA
+        self.observation_schema = self._heating_schema if self.has_heating else OBSERVATION_SCHEMA
         self.observation_names = tuple(self.observation_schema)
         self.action_description = f"cooling setpoint = preferred temperature + {SETPOINT_RANGE} K * action"
         if self.has_heating:
             self.action_description += (
                 f"; on a heating day, heating setpoint = preferred temperature - {SETPOINT_RANGE} K * action"
             )
+
+    def _create_stock(self) -> BuildingStock:
+        nameplates = self.nameplates
+        if nameplates and nameplates.needs_home_model:
+            raise InputError(
+                "the nameplates have fields of homes or a capacity of 0; set environment.homes = true"
+            )
+        return BuildingStock(self._config.simulator.ranges, nameplates, self.has_heating)
+
+    def _draw_buildings(self, member_keys: Keys, mismatch: float, diversity: float) -> Buildings:
+        return draw_buildings(member_keys, mismatch, diversity, self.has_heating)
+
+    def _create_control_problem(
+        self, buildings: Buildings, conditions: days.Days, initial_state: FloatArray, episode_keys: Keys
+    ) -> ControlProblem:
+        return ControlProblem(buildings, conditions, initial_state, self._config.reward)
 
     def _list_logged_days(self, fleet_date: date | None) -> IntArray | None:
         """Return the last days up to `fleet_date` that are not held out. The calendar is cyclic."""
@@ -148,7 +169,7 @@ class BuildingTask:
             buildings = stock.draw_buildings(member_keys)
             weather, events = vary_days(weather, events, episode_keys)
         else:
-            buildings = draw_buildings(member_keys, mismatch, diversity, self.has_heating)
+            buildings = self._draw_buildings(member_keys, mismatch, diversity)
         forecast = days.draw_forecast(weather, episode_keys)
         conditions = days.Days(
             weather=weather,
@@ -163,7 +184,7 @@ class BuildingTask:
                 buildings.nameplate, conditions, episode_keys, _OTHER_SEASON_SHARE
             )
         initial_state = days.draw_initial_state(buildings, conditions, episode_keys, diversity)
-        return ControlProblem(buildings, conditions, initial_state, self._config.reward)
+        return self._create_control_problem(buildings, conditions, initial_state, episode_keys)
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
@@ -176,15 +197,14 @@ class BuildingTask:
         create_problem = partial(self.create_problem, population)
         problem, reward_scales = select_costly_days(create_problem, member_indexes, episode_seeds)
         # Per kW of capacity, so that the largest buildings of the ranges do not dominate the mean.
-        return BuildingEpisodes(problem, reward_scales / problem.buildings.nameplate.cooling_capacity)
+        return BuildingEpisodes(problem, reward_scales / problem.buildings.nameplate.reference_capacity)
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
         if population == "simulator" and self._stock:
             return ["simulator"] * len(member_indexes)
         member_keys = derive_member_keys(self._config.seed, population, member_indexes)
-        type_indexes = draw_buildings(member_keys, *self._get_model_error(population)).type_indexes
-        names = list(BUILDING_TYPES)
-        return [names[index] for index in type_indexes.tolist()]
+        type_indexes = self._draw_buildings(member_keys, *self._get_model_error(population)).type_indexes
+        return [self._type_names[index] for index in type_indexes.tolist()]
 
     @cached_property
     def tuned_baselines(self) -> tuple[list[float], list[baselines.PrecoolingSchedule]]:

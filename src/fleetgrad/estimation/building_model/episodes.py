@@ -11,17 +11,23 @@ from fleetgrad.estimation.building_model.problem import ControlProblem, Transiti
 class BuildingEpisodes:
     """One day per row, from midnight to midnight."""
 
-    def __init__(self, problem: ControlProblem, reward_scales: FloatArray | None = None) -> None:
-        self.problem, self._reward_scales = problem, reward_scales
+    def __init__(
+        self,
+        problem: ControlProblem,
+        reward_scales: FloatArray | None = None,
+        observation_size: int | None = None,
+    ) -> None:
+        """With `observation_size`, a home leaves out the observations that the job's policy lacks."""
+        self.problem, self._reward_scales, self._observation_size = problem, reward_scales, observation_size
         self.transitions: list[Transition] = []
         self._state = problem.initial_state
         self._observer = Observer(problem.buildings.nameplate, problem.days, self._state[0])
         self.actions: list[FloatArray] = []
-        self._carried_gradients = np.zeros((3, self._state.shape[1]))
+        self._carried_gradients = np.zeros((len(self._state) + 1, self._state.shape[1]))
         self._backpropagated_count = 0
 
     def get_observations(self) -> FloatArray:
-        return self._observer.get_observations(len(self.transitions))
+        return self._observer.get_observations(len(self.transitions))[:, : self._observation_size]
 
     def step(self, actions: FloatArray | IntArray) -> tuple[FloatArray, BoolArray]:
         hour, row_count = len(self.transitions), len(actions)
@@ -49,7 +55,8 @@ class BuildingEpisodes:
         temperature_gradients, cooling_gradients = self._observer.backpropagate_hour(observation_gradients)
         self._carried_gradients[0] += temperature_gradients
         actions, transition = self.actions[hour], self.transitions[hour]
+        state = self.transitions[hour - 1].state if hour else self.problem.initial_state
         action_gradients = self.problem.backpropagate_hour(
-            hour, actions, transition, reward_gradients, cooling_gradients, self._carried_gradients
+            hour, state, actions, transition, reward_gradients, cooling_gradients, self._carried_gradients
         )
         return action_gradients[:, None]

@@ -12,17 +12,20 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days
-from fleetgrad.estimation.building_model.population import BuildingParameters, Nameplate
+from fleetgrad.estimation.building_model.home_thermal import create_model
+from fleetgrad.estimation.building_model.population import BuildingParameters, HomeParameters, Nameplate
 from fleetgrad.estimation.building_model.thermal import (
     NOMINAL_CARNOT_FRACTION,
     ThermalModel,
-    create_thermal_model,
 )
 
 Rows = TypeVar("Rows")
 
 PRIOR_STD = 0.4
 """Of the logarithm of each thermal parameter, around its nameplate value."""
+_HOME_PRIOR_STDS = np.array([0.7, 0.7, 0.7, 0.5, 0.5, 0.6, 0.5, 0.35, 0.2, 0.2, 1.0, 0.4, 0.4, 2.0, 1.5, 1.5])
+"""The same for a home, followed by the fields of `HomeParameters` in the units of `FittedModels`."""
+_TYPICAL_GROUND_CONDUCTANCE = 0.15  # W/K per m² of floor
 TEMPERATURE_STD = 0.6  # K
 LOAD_RATIO_STD = 0.12
 """Of the cooling over the rated capacity."""
@@ -53,15 +56,34 @@ class FittedModels(NamedTuple):
     """Each array's last axis is the building."""
 
     log_parameters: FloatArray
-    """The logarithms of the seven thermal fields of `BuildingParameters`, in order."""
+    """The logarithms of the seven thermal fields of `BuildingParameters`, in order.
+
+    A home adds `HomeParameters`: four logarithms of ratios to typical values, offsets in K and gains in W/m².
+    """
     carnot_fraction: FloatArray
 
     def create_parameters(self, nameplate: Nameplate) -> BuildingParameters:
-        interior, envelope, coupling, conduction, ventilation, aperture, gain = np.exp(self.log_parameters)
+        interior, envelope, coupling, conduction, ventilation, aperture, gain = np.exp(
+            self.log_parameters[:7]
+        )
         return BuildingParameters(
             nameplate, interior, envelope, coupling, conduction, ventilation, aperture, gain,
-            self.carnot_fraction, lift_sensitivity=1.0,
+            self.carnot_fraction, lift_sensitivity=1.0, home=self._create_home_parameters(nameplate),
         )  # fmt: skip
+
+    def _create_home_parameters(self, nameplate: Nameplate) -> HomeParameters | None:
+        if nameplate.backup_droop is None or nameplate.heating_capacity is None:
+            return None
+        droop, cooling_output, heating_output, ground = np.exp(self.log_parameters[7:11])
+        scale = nameplate.floor_area / 1000
+        return HomeParameters(
+            droop * nameplate.backup_droop * (nameplate.heating_capacity > 0),
+            cooling_output,
+            heating_output,
+            ground * _TYPICAL_GROUND_CONDUCTANCE * scale,
+            *self.log_parameters[11:13],
+            *scale * self.log_parameters[13:],
+        )
 
 
 def select_rows(record: Rows, indexes: IntArray) -> Rows:
@@ -80,7 +102,13 @@ def create_nameplate_models(nameplate: Nameplate) -> FittedModels:
     capacitance, resistance = nameplate.estimated_capacitance, 1 / nameplate.estimated_heat_loss
     area = nameplate.floor_area
     values = [0.15 * capacitance, 0.85 * capacitance, 100 / area, 1.4 * resistance, 2.5 * resistance]
-    return FittedModels(np.log([*values, area / 40, area / 180]), np.full(len(area), NOMINAL_CARNOT_FRACTION))
+    parameters = np.zeros((len(get_prior_stds(nameplate)), len(area)))
+    parameters[:7] = np.log([*values, area / 40, area / 180])
+    return FittedModels(parameters, np.full(len(area), NOMINAL_CARNOT_FRACTION))
+
+
+def get_prior_stds(nameplate: Nameplate) -> FloatArray:
+    return _HOME_PRIOR_STDS if nameplate.is_home else np.full(7, PRIOR_STD)
 
 
 def simulate_days(
@@ -121,14 +149,14 @@ class _Replay:
         variant_count = offsets.shape[1]
         models = select_rows(models, self._building_indexes)
         models.log_parameters[:] += offsets.repeat(len(self._building_indexes) // variant_count, axis=1)
-        model = create_thermal_model(models.create_parameters(self._nameplate), self._log.days)
+        model = create_model(models.create_parameters(self._nameplate), self._log.days)
         errors, final_state = simulate_days(
             model, self._start_state, self._log.setpoints, self._log.heating_setpoints
         )
         self._start_state = final_state[:, self._previous_rows]
         np.subtract(self._measurements, errors, out=errors)
         errors[0] /= TEMPERATURE_STD
-        errors[1] /= LOAD_RATIO_STD * self._nameplate.cooling_capacity
+        errors[1] /= LOAD_RATIO_STD * self._nameplate.reference_capacity
         errors[:, :_WARM_UP_HOURS, self._is_first_day] = np.nan
         by_day = errors.reshape(2, HOUR_COUNT, variant_count, self._building_count, -1)
         return by_day.transpose(2, 3, 0, 4, 1).reshape(variant_count, self._building_count, 2, -1)
@@ -138,7 +166,7 @@ def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
     """Match the metered energy. The nominal value has the weight of an hour at full load."""
     building_count = len(nameplate.floor_area)
     daily = select_rows(nameplate, np.arange(building_count).repeat(log.power.shape[1] // building_count))
-    model = create_thermal_model(create_nameplate_models(daily).create_parameters(daily), log.days)
+    model = create_model(create_nameplate_models(daily).create_parameters(daily), log.days)
     powers = np.array([model.compute_power(log.cooling), log.power])
     if model.heater:  # near the heat pump's limit, the meter may include the back-up
         powers[:, -log.cooling > _MAX_METERED_HEATING_RATIO * model.heater.heat_pump_limit] = 0
@@ -157,7 +185,7 @@ def fit_models(
     The errors of temperature and cooling are in standard deviations, with shape (buildings, 2, hours).
     """
     prior = create_nameplate_models(nameplate)
-    size = len(prior.log_parameters)
+    size, variances = len(prior.log_parameters), get_prior_stds(nameplate)[:, None] ** 2
     models = FittedModels(prior.log_parameters.copy(), _fit_carnot_fraction(nameplate, log))
     replay, offsets = _Replay(nameplate, log, size + 1), _DIFFERENCE_STEP * np.eye(size, size + 1, 1)
     for _ in range(iteration_count):
@@ -168,8 +196,8 @@ def fit_models(
         innovations *= (_OUTLIER_RESIDUAL / np.maximum(np.abs(innovations[:, :1]), _OUTLIER_RESIDUAL)) ** 0.5
         residuals = innovations[:, :1]
         jacobian = (residuals - innovations[:, 1:]) / _DIFFERENCE_STEP
-        hessian = jacobian @ jacobian.swapaxes(1, 2) + np.eye(size) / PRIOR_STD**2
-        prior_gradient = (prior.log_parameters - models.log_parameters).T[..., None] / PRIOR_STD**2
+        hessian = jacobian @ jacobian.swapaxes(1, 2) + np.eye(size) / variances
+        prior_gradient = (prior.log_parameters - models.log_parameters).T[..., None] / variances
         steps = np.linalg.solve(hessian, jacobian @ residuals.swapaxes(1, 2) + prior_gradient)[..., 0].T
         models.log_parameters[:] += steps * _MAX_STEP / np.maximum(np.abs(steps).max(axis=0), _MAX_STEP)
     return models, errors[0]

@@ -53,10 +53,20 @@ ALL_YEAR_OBSERVATION_SCHEMA = {
     "maximum_heating_demand": ObservationField("the same at the day's lowest forecast", 0.6, 0.6),
 }
 """With heating. Mirrored values are computed from negated temperature differences and negated cooling."""
+HOME_OBSERVATION_SCHEMA = {
+    **ALL_YEAR_OBSERVATION_SCHEMA,
+    "compressor": ObservationField("1 if a compressor serves the day's mode", 1.0, 1.0),
+    "resistance_heater": ObservationField(
+        "its capacity over the reference capacity, on a heating day", 0, 1.5
+    ),
+    "staged_backup": ObservationField("the droop in K of a heat pump's back-up, on a heating day", 0, 1.0),
+    "furnace": ObservationField("1 if a furnace can heat on a heating day", 0, 1.0),
+    "fuel_price": ObservationField("over the day's mean absolute price, up to 2, on a heating day", 0, 1.0),
+}
 
-_SUMMER_SCALING, _ALL_YEAR_SCALING = (
+_SUMMER_SCALING, _ALL_YEAR_SCALING, _HOME_SCALING = (
     np.array([(field.offset, field.scale) for field in schema.values()], np.float32).T.copy()
-    for schema in (OBSERVATION_SCHEMA, ALL_YEAR_OBSERVATION_SCHEMA)
+    for schema in (OBSERVATION_SCHEMA, ALL_YEAR_OBSERVATION_SCHEMA, HOME_OBSERVATION_SCHEMA)
 )
 _SENSOR_COUNT = 3
 _SMOOTHING_WEIGHT = 0.2
@@ -73,7 +83,23 @@ def _look_ahead(
 def _estimate_heating_demand(nameplate: Nameplate, outdoor_temperature: FloatArray) -> FloatArray:
     difference = np.maximum(nameplate.preferred_temperature - outdoor_temperature, 0)
     loss: FloatArray = nameplate.estimated_heat_loss * difference
-    return loss / compute_heating_limit(nameplate, outdoor_temperature)
+    limit = compute_heating_limit(nameplate, outdoor_temperature)
+    return loss / (
+        np.where(limit > 0, limit, 2 * nameplate.reference_capacity) if nameplate.is_home else limit
+    )
+
+
+def _describe_equipment(nameplate: Nameplate, days: Days) -> list[FloatArray]:
+    fields, is_heating = vars(nameplate), days.load_signs < 0
+    fuel_prices = np.minimum(fields["fuel_price"] / np.maximum(np.abs(days.prices).mean(axis=0), 1e-9), 2)
+    is_burning = is_heating & (fields["furnace_capacity"] > 0)
+    return [
+        np.sign(np.where(is_heating, fields["heating_capacity"], nameplate.cooling_capacity)),
+        is_heating * fields["backup_capacity"] / nameplate.reference_capacity,
+        is_heating * nameplate.has_staged_backup * fields["backup_droop"],
+        is_burning,
+        is_burning * fuel_prices,
+    ]
 
 
 class Observer:
@@ -83,7 +109,7 @@ class Observer:
         self._nameplate = nameplate
         preferred = nameplate.preferred_temperature
         self._signs = signs = days.load_signs
-        self._signed_capacity = signs * nameplate.cooling_capacity
+        self._signed_capacity = signs * nameplate.reference_capacity
         self._offsets, self._scales = _SUMMER_SCALING if days.is_heating is None else _ALL_YEAR_SCALING
         forecast_temperature = signs * (days.forecast.temperature - preferred)
         relative_prices = days.prices / np.maximum(np.abs(days.prices).mean(axis=0), 1e-9)
@@ -105,7 +131,7 @@ class Observer:
             np.cumsum(events[::-1], axis=0)[::-1] * is_announced,
             *_look_ahead(days.is_occupied.astype(np.float64), (0, 1, 3)),
             np.log(nameplate.comfort_priority),
-            np.log(nameplate.cooling_capacity * per_area),
+            np.log(nameplate.reference_capacity * per_area),
             np.log(nameplate.estimated_heat_loss * per_area),
             np.log(nameplate.estimated_capacitance * per_area),
         ]
@@ -115,6 +141,9 @@ class Observer:
                 _estimate_heating_demand(nameplate, days.weather.temperature),
                 _estimate_heating_demand(nameplate, days.forecast.temperature.min(axis=0)),
             ]
+        if nameplate.is_home:
+            self._offsets, self._scales = _HOME_SCALING
+            features += _describe_equipment(nameplate, days)
         self._values = np.empty((HOUR_COUNT, len(self._scales), len(preferred)), np.float32)
         for index, feature in enumerate(features, _SENSOR_COUNT):
             self._values[:, index] = feature

@@ -1,11 +1,12 @@
 """Building types, and the random buildings drawn from them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.errors import InputError
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 
@@ -42,6 +43,7 @@ _CUMULATIVE_SHARES = np.cumsum(_TYPE_TABLE[0])[:-1]
 _DESIGN_TEMPERATURE_DIFFERENCE = 12.0  # K
 _DESIGN_IRRADIANCE = 0.7  # kW/m²
 _BACKUP_TEMPERATURE_DIFFERENCE = 30.0  # K that the resistance heater can maintain alone
+DEFAULT_BACKUP_DROOP = 1.1  # K, which is 2 °F
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,66 @@ class Nameplate:
     estimated_capacitance: FloatArray  # kWh/K
     heating_capacity: FloatArray | None = None  # kW of heat at 8 °C outdoors; None if the fleet only cools
     backup_capacity: FloatArray | None = None  # kW of resistance heating
+    # The fields of homes. All three are None for equipment that holds its setpoint exactly.
+    furnace_capacity: FloatArray | None = None  # kW of heat
+    fuel_price: FloatArray | None = None  # currency units per kWh of the furnace's heat
+    backup_droop: FloatArray | None = None  # K below the setpoint at which a heat pump's second stage starts
+
+    @property
+    def is_home(self) -> bool:
+        return self.backup_droop is not None
+
+    @property
+    def needs_home_model(self) -> bool:
+        lacks_equipment = any(
+            np.any(values == 0) for values in (self.cooling_capacity, self.heating_capacity)
+        )
+        return self.is_home or self.furnace_capacity is not None or lacks_equipment
+
+    @property
+    def has_staged_backup(self) -> BoolArray:
+        assert self.heating_capacity is not None and self.backup_capacity is not None
+        return (self.heating_capacity > 0) & (self.backup_capacity > 0)
+
+    @property
+    def reference_capacity(self) -> FloatArray:
+        """The unit of load ratios: the cooling capacity, or else half of all heating capacity."""
+        if not self.is_home:
+            return self.cooling_capacity
+        heating = np.array([self.heating_capacity, self.backup_capacity, self.furnace_capacity]).sum(axis=0)
+        return np.where(self.cooling_capacity > 0, self.cooling_capacity, heating / 2)
+
+
+def complete_home_nameplate(nameplate: Nameplate) -> Nameplate:
+    """Return `nameplate` with every field. A capacity of None is absent equipment."""
+    defaults = {"backup_droop": DEFAULT_BACKUP_DROOP}
+    fields = {
+        name: np.full_like(nameplate.floor_area, defaults.get(name, 0)) if values is None else values
+        for name, values in vars(nameplate).items()
+    }
+    completed, has_furnace = replace(nameplate, **fields), fields["furnace_capacity"] > 0
+    for is_invalid, message in (
+        (completed.reference_capacity == 0, "every capacity is 0"),
+        (has_furnace & (fields["fuel_price"] == 0), "furnace_capacity needs a fuel_price above 0"),
+        (has_furnace & (fields["backup_capacity"] > 0), "furnace_capacity conflicts with backup_capacity"),
+    ):
+        if is_invalid.any():
+            raise InputError(f"nameplate {is_invalid.argmax() + 1} of {len(is_invalid)}: {message}")
+    return completed
+
+
+class HomeParameters(NamedTuple):
+    """What a home's model has beyond `BuildingParameters`. Each array has shape (rows,)."""
+
+    droop: FloatArray  # K; 0 without a heat pump
+    cooling_output: FloatArray  # delivered over rated
+    heating_output: FloatArray  # the same for the heat pump's heating
+    ground_conductance: FloatArray  # kW/K
+    cooling_offset: FloatArray  # K between the mean temperature and the setpoint
+    heating_offset: FloatArray
+    constant_gain: FloatArray  # kW
+    sine_gain: FloatArray  # kW, with a period of one day
+    cosine_gain: FloatArray
 
 
 @dataclass(frozen=True)
@@ -73,6 +135,7 @@ class BuildingParameters:
     carnot_fraction: FloatArray
     lift_sensitivity: float
     """1 if efficiency follows the outdoor temperature, 0 if it is constant."""
+    home: HomeParameters | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -82,6 +145,11 @@ class Buildings(BuildingParameters):
     type_indexes: IntArray
     vacancy_start_hour: FloatArray
     vacancy_hours: FloatArray
+
+
+def compute_design_load(heat_loss: FloatArray, solar_aperture: FloatArray, gain: FloatArray) -> FloatArray:
+    """Return the cooling load of a hot afternoon, in kW."""
+    return heat_loss * _DESIGN_TEMPERATURE_DIFFERENCE + solar_aperture * _DESIGN_IRRADIANCE + gain
 
 
 def draw_buildings(
@@ -108,9 +176,7 @@ def draw_buildings(
     solar_aperture = typical.solar_aperture * size * factors[7]
     occupied_gain = typical.occupied_gain * size * factors[8]
     heat_loss = 1 / ventilation_resistance + 1 / (coupling_resistance + envelope_resistance)
-    design_load = (
-        heat_loss * _DESIGN_TEMPERATURE_DIFFERENCE + solar_aperture * _DESIGN_IRRADIANCE + occupied_gain
-    )
+    design_load = compute_design_load(heat_loss, solar_aperture, occupied_gain)
     is_vacated = (draws[9] + 1) / 2 < typical.vacancy_probability
     cooling_capacity = design_load * typical.sizing_factor * (1 + 0.15 * draws[11])
     return Buildings(

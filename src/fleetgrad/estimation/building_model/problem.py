@@ -8,7 +8,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days
 from fleetgrad.estimation.building_model.population import BuildingParameters
-from fleetgrad.estimation.building_model.thermal import create_thermal_model
+from fleetgrad.estimation.building_model.thermal import ThermalModel, create_thermal_model
 
 SETPOINT_RANGE = 5.0
 """In K per unit of action."""
@@ -51,6 +51,7 @@ class Transition(NamedTuple):
     reward: FloatArray
     discomfort: FloatArray | float
     """Occupied K·h since midnight. It is counted only if the reward has a `discomfort_limit`."""
+    fuel_cost: FloatArray | float = 0.0
 
 
 def compute_setpoints(
@@ -71,7 +72,7 @@ def compute_setpoints(
     )
 
 
-def _compute_setpoint_slopes(is_heating: BoolArray, actions: FloatArray, cooling: FloatArray) -> FloatArray:
+def compute_setpoint_slopes(is_heating: BoolArray, actions: FloatArray, cooling: FloatArray) -> FloatArray:
     """Return the derivative, with respect to the action, of the setpoint that caused `cooling`."""
     offsets = SETPOINT_RANGE * actions
     other_slopes = 1.0 * (offsets > COMFORT_HALF_WIDTH) - (MIN_DEADBAND - offsets > COMFORT_HALF_WIDTH)
@@ -89,7 +90,7 @@ class ControlProblem:
         self.days = days
         self.reward = reward
         self.initial_state = initial_state
-        self.model = model = create_thermal_model(buildings, days)
+        self.model = model = self._create_model()
         nameplate = buildings.nameplate
         self.power_prices = reward.cost_weight * days.prices + reward.event_charge * days.events.is_active
         efficiency = model.coefficient_of_performance
@@ -101,11 +102,19 @@ class ControlProblem:
         cheapest_hours = (days.prices / efficiency).argmin(axis=0), np.arange(efficiency.shape[1])
         self.stored_heat_efficiency = days.load_signs * efficiency[cheapest_hours]
         self.stored_heat_price = np.maximum(days.prices[cheapest_hours], 0) / self.stored_heat_efficiency
-        self.terminal_prices = reward.cost_weight * self.stored_heat_price * model.capacitances
         # Trapezoid rule: the temperature at the end of an hour also starts the next one.
         self.occupied_hours = 0.5 * days.is_occupied + 0.5 * np.roll(days.is_occupied, -1, axis=0)
         importance = nameplate.comfort_priority * nameplate.floor_area / REFERENCE_FLOOR_AREA
         self.discomfort_prices = reward.discomfort_weight * importance * self.occupied_hours
+
+    def _create_model(self) -> ThermalModel:
+        return create_thermal_model(self.buildings, self.days)
+
+    @cached_property
+    def terminal_prices(self) -> FloatArray:
+        """Per K by which each node ends the day warmer than it began."""
+        prices: FloatArray = self.reward.cost_weight * self.stored_heat_price * self.model.capacitances
+        return prices
 
     @cached_property
     def _thermostat_cooling(self) -> FloatArray:
@@ -129,10 +138,10 @@ class ControlProblem:
         """
         nameplate, signs = self.buildings.nameplate, self.days.load_signs
         thermostat_power = self.model.compute_power(signs * np.maximum(signs * self._thermostat_cooling, 0))
-        rated_power = nameplate.cooling_capacity / _RATED_EFFICIENCY
+        rated_power = nameplate.reference_capacity / _RATED_EFFICIENCY
         if nameplate.heating_capacity is not None and nameplate.backup_capacity is not None:
             heating_power = nameplate.heating_capacity / _RATED_EFFICIENCY + nameplate.backup_capacity
-            rated_power = np.where(signs < 0, heating_power, rated_power)
+            rated_power = np.where((signs < 0) & (heating_power > 0), heating_power, rated_power)
         thresholds = np.maximum(
             _PEAK_THRESHOLD_RATIO * thermostat_power.max(axis=0), _FREE_POWER_RATIO * rated_power
         )
@@ -152,7 +161,19 @@ class ControlProblem:
         preferred = self.buildings.nameplate.preferred_temperature
         power = self.model.compute_power(cooling, hour)
         violation = np.maximum(np.abs(state[0] - preferred) - COMFORT_HALF_WIDTH, 0.0)
-        penalty = self.power_prices[hour] * power + self.discomfort_prices[hour] * violation * violation
+        return self._price_hour(hour, state, cooling, power, violation, violation * violation, discomfort)
+
+    def _price_hour(
+        self,
+        hour: int,
+        state: FloatArray,
+        cooling: FloatArray,
+        power: FloatArray,
+        violation: FloatArray,
+        squared_violation: FloatArray,
+        discomfort: FloatArray | float,
+    ) -> Transition:
+        penalty = self.power_prices[hour] * power + self.discomfort_prices[hour] * squared_violation
         if self.reward.peak_charge:
             thresholds, prices = self.peak_charge
             penalty += prices * np.maximum(power - thresholds, 0.0) ** 2
@@ -163,12 +184,42 @@ class ControlProblem:
                 np.maximum(discomfort - limit, 0.0), increase
             )
         if hour == HOUR_COUNT - 1:
-            penalty += (self.terminal_prices * (state - self.initial_state)).sum(axis=0)
+            changes = (state - self.initial_state)[: len(self.terminal_prices)]
+            penalty += (self.terminal_prices * changes).sum(axis=0)
         return Transition(state, cooling, power, violation, -penalty, discomfort)
+
+    def _backpropagate_reward(
+        self,
+        hour: int,
+        transition: Transition,
+        violation_slopes: FloatArray | BoolArray,
+        reward_gradients: FloatArray,
+        gradients: FloatArray,
+    ) -> FloatArray:
+        """Add the terms of `_price_hour` to the carried `gradients`, and return the gradient for the power."""
+        violation_gradients = -2 * reward_gradients * self.discomfort_prices[hour] * transition.violation
+        if (limit := self.reward.discomfort_limit) is not None:
+            excess_gradients = -reward_gradients * self.excess_discomfort_prices
+            weights = self.occupied_hours[hour] * violation_slopes
+            gradients[-1] += excess_gradients * (transition.discomfort > limit)
+            violation_gradients += gradients[-1] * weights
+            previous_discomfort = transition.discomfort - self.occupied_hours[hour] * transition.violation
+            gradients[-1] -= excess_gradients * (previous_discomfort > limit)
+        deviation = transition.state[0] - self.buildings.nameplate.preferred_temperature
+        gradients[0] += violation_gradients * np.sign(deviation)
+        if hour == HOUR_COUNT - 1:
+            gradients[:2] -= reward_gradients * self.terminal_prices
+        power_prices = self.power_prices[hour]
+        if self.reward.peak_charge:
+            thresholds, prices = self.peak_charge
+            power_prices = power_prices + 2 * prices * np.maximum(transition.power - thresholds, 0.0)
+        power_gradients: FloatArray = -reward_gradients * power_prices
+        return power_gradients
 
     def backpropagate_hour(
         self,
         hour: int,
+        state: FloatArray,
         actions: FloatArray,
         transition: Transition,
         reward_gradients: FloatArray,
@@ -177,29 +228,16 @@ class ControlProblem:
     ) -> FloatArray:
         """Turn gradients with respect to the result of `advance_hour` into ones for its actions.
 
-        The rows of `carried_gradients` are for the interior, the envelope and the discomfort at the end of
-        the hour. They are overwritten with those for its start.
+        The rows of `carried_gradients` are for the state and then the discomfort, at the end of the hour.
+        They are overwritten with those for its start.
         """
         model, cooling, gradients = self.model, transition.cooling, carried_gradients[:2]
-        violation_gradients = -2 * reward_gradients * self.discomfort_prices[hour] * transition.violation
-        if (limit := self.reward.discomfort_limit) is not None:
-            excess_gradients = -reward_gradients * self.excess_discomfort_prices
-            weights = self.occupied_hours[hour] * (transition.violation > 0)
-            carried_gradients[2] += excess_gradients * (transition.discomfort > limit)
-            violation_gradients += carried_gradients[2] * weights
-            previous_discomfort = transition.discomfort - weights * transition.violation
-            carried_gradients[2] -= excess_gradients * (previous_discomfort > limit)
-        deviation = transition.state[0] - self.buildings.nameplate.preferred_temperature
-        gradients[0] += violation_gradients * np.sign(deviation)
-        if hour == HOUR_COUNT - 1:
-            gradients -= reward_gradients * self.terminal_prices
-        power_prices = self.power_prices[hour]
-        if self.reward.peak_charge:
-            thresholds, prices = self.peak_charge
-            power_prices = power_prices + 2 * prices * np.maximum(transition.power - thresholds, 0.0)
+        power_gradients = self._backpropagate_reward(
+            hour, transition, transition.violation > 0, reward_gradients, carried_gradients
+        )
         cooling_gradients = (
             cooling_gradients
-            - reward_gradients * power_prices * model.compute_power_slopes(cooling, hour)
+            + power_gradients * model.compute_power_slopes(cooling, hour)
             - (model.cooling_response[0] * gradients[0] + model.cooling_response[1] * gradients[1])
         )
         is_modulating = (cooling > 0) & (cooling < model.cooling_limit[hour])
@@ -210,7 +248,7 @@ class ControlProblem:
         np.add(model.transition[0] * gradients[0], model.transition[1] * gradients[1], out=gradients)
         if self.days.is_heating is None:
             return -SETPOINT_RANGE * demand_gradients
-        return -_compute_setpoint_slopes(self.days.is_heating, actions, cooling) * demand_gradients
+        return -compute_setpoint_slopes(self.days.is_heating, actions, cooling) * demand_gradients
 
     def run_setpoints(self, setpoints: FloatArray, heating_setpoints: FloatArray | None) -> list[Transition]:
         """Apply cooling and heating setpoints with shape (24, rows)."""

@@ -34,6 +34,7 @@ class Heater(NamedTuple):
     heat_pump_limit: FloatArray  # kW of heat
     total_limit: FloatArray
     coefficient_of_performance: FloatArray
+    backup_power_ratio: FloatArray | float = 1.0  # electricity per heat, which is low for a furnace
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,12 @@ class ThermalModel:
     coefficient_of_performance: FloatArray  # (24, rows)
     heater: Heater | None
 
+    def compute_free_state(self, hour: int, state: FloatArray) -> FloatArray:
+        """Return the state after an hour without cooling or heating."""
+        free: FloatArray = self.transition[:, 0] * state[0] + self.transition[:, 1] * state[1]
+        free += self.forcing[hour]
+        return free
+
     def advance_state(
         self, hour: int, state: FloatArray, setpoints: FloatArray, heating_setpoints: FloatArray | None = None
     ) -> tuple[FloatArray, FloatArray]:
@@ -58,7 +65,7 @@ class ThermalModel:
 
         Return the next state and the cooling. `heating_setpoints` must not exceed the cooling `setpoints`.
         """
-        state = self.transition[:, 0] * state[0] + self.transition[:, 1] * state[1] + self.forcing[hour]
+        state = self.compute_free_state(hour, state)
         demand = (state[0] - setpoints) / self.cooling_response[0]
         cooling = np.minimum(np.maximum(demand, 0.0), self.cooling_limit[hour])
         if self.heater and heating_setpoints is not None:
@@ -72,8 +79,8 @@ class ThermalModel:
         power: FloatArray = cooling / self.coefficient_of_performance[hour]
         if self.heater:
             backup = np.maximum(-cooling - self.heater.heat_pump_limit[hour], 0.0)
-            heating_power = backup - (cooling + backup) / self.heater.coefficient_of_performance[hour]
-            power = np.maximum(power, heating_power)
+            heat_pump_power = -(cooling + backup) / self.heater.coefficient_of_performance[hour]
+            power = np.maximum(power, backup * self.heater.backup_power_ratio + heat_pump_power)
         return power
 
     def compute_power_slopes(self, cooling: FloatArray, hour: int | slice = slice(None)) -> FloatArray:
@@ -81,7 +88,8 @@ class ThermalModel:
         slopes: FloatArray = 1 / self.coefficient_of_performance[hour]
         if self.heater:
             slopes = np.where(cooling < 0, -1 / self.heater.coefficient_of_performance[hour], slopes)
-            slopes[-cooling > self.heater.heat_pump_limit[hour]] = -1.0
+            is_backup = -cooling > self.heater.heat_pump_limit[hour]
+            slopes = np.where(is_backup, -self.heater.backup_power_ratio, slopes)
         return slopes
 
     def compute_steady_cooling(self, interior_temperature: FloatArray) -> FloatArray:

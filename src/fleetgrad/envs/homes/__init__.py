@@ -1,0 +1,1 @@
+"""Homes with on/off equipment, which the controllers' hourly model can only approximate."""

@@ -1,0 +1,75 @@
+"""The homes of the learner's simulator: buildings and equipment from the operator's ranges and nameplates."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.buildings.stock import BuildingStock
+from fleetgrad.envs.ranges import Ranges
+from fleetgrad.estimation.building_model.population import (
+    DEFAULT_BACKUP_DROOP,
+    Buildings,
+    HomeParameters,
+    Nameplate,
+)
+from fleetgrad.estimation.hashing import Keys, draw_uniform
+
+_EQUIPMENT_RANGES: Ranges = {
+    "preferred_temperature": (20, 25),  # °C
+    "backup_temperature_difference": (20, 70),  # K that the second stage can maintain alone
+    "heat_pump_probability": (0.4, 0.8),
+    "furnace_probability": (0.2, 0.4),
+    "resistance_probability": (0.8, 0.9),  # of a home without a furnace
+    "cooling_probability": (0.7, 0.9),  # of a home that heats without a heat pump
+    "fuel_price": (0.02, 0.14),  # currency units per kWh of heat
+    "backup_droop": (0.6, 2.0),  # K
+    "thermostat_offset": (-0.4, 0.4),  # K between the mean temperature and the setpoint
+    "output_ratio": (0.75, 1.1),  # a compressor's delivered over its rated output
+    "ground_conductance": (0, 0.5),  # W/K per m² of floor
+}
+_MIN_ONLY_STAGE_DIFFERENCE = 40.0  # K that a heater without a heat pump can maintain
+_EQUIPMENT_STREAM = 15
+
+
+class HomeStock(BuildingStock):
+    extra_ranges = _EQUIPMENT_RANGES
+
+    def _equip_buildings(self, nameplate: Nameplate, values: dict[str, FloatArray], keys: Keys) -> Nameplate:
+        names = ("heat_pump", "furnace", "resistance", "cooling")
+        *chances, droop_chances = (draw_uniform(keys, len(names) + 1, _EQUIPMENT_STREAM) + 1) / 2
+        has_heat_pump, has_furnace, has_resistance, has_cooling = (
+            chance < values[f"{name}_probability"] for name, chance in zip(names, chances, strict=True)
+        )
+        has_cooling |= has_heat_pump | ~(has_furnace | has_resistance)
+        assert nameplate.heating_capacity is not None and nameplate.backup_capacity is not None
+        min_capacity = _MIN_ONLY_STAGE_DIFFERENCE * nameplate.estimated_heat_loss * ~has_heat_pump
+        capacity = np.maximum(nameplate.backup_capacity, min_capacity)
+        return replace(
+            nameplate,
+            cooling_capacity=nameplate.cooling_capacity * has_cooling,
+            heating_capacity=nameplate.heating_capacity * has_heat_pump,
+            backup_capacity=capacity * (has_resistance & ~has_furnace),
+            furnace_capacity=capacity * has_furnace,
+            fuel_price=values["fuel_price"] * has_furnace,
+            # Half of the installers leave the default, whatever the thermostat does.
+            backup_droop=np.where(droop_chances < 0.5, DEFAULT_BACKUP_DROOP, values["backup_droop"]),
+        )
+
+    def draw_buildings(self, member_keys: Keys) -> Buildings:
+        buildings = super().draw_buildings(member_keys)
+        values, others = (self._draw_values(member_keys, stream) for stream in (0, _EQUIPMENT_STREAM + 1))
+        nameplate, zeros = buildings.nameplate, np.zeros(len(member_keys))
+        assert nameplate.heating_capacity is not None
+        home = HomeParameters(
+            droop=values["backup_droop"] * (nameplate.heating_capacity > 0),
+            cooling_output=values["output_ratio"],
+            heating_output=others["output_ratio"],
+            ground_conductance=values["ground_conductance"] * nameplate.floor_area / 1000,
+            cooling_offset=values["thermostat_offset"],
+            heating_offset=others["thermostat_offset"],
+            constant_gain=zeros,
+            sine_gain=zeros,
+            cosine_gain=zeros,
+        )
+        return replace(buildings, home=home)
