@@ -189,7 +189,7 @@ def test_controller_heats_and_cools_within_its_limits(tmp_path):
             origins.add(origin)
             readings.append(building.read_sensors(hour))
     assert "comfort_limit" in origins
-    assert min(Readings(*np.max(readings, axis=0))[2:]) > 0
+    assert min(Readings(*np.max(readings, axis=0))[2:6]) > 0
     assert controller.provide_gradient(SimpleNamespace(policy=policy)).values.any()
     building.read_occupant_setpoint = lambda: 30.0
     assert run_hour(building, controller, policy, 23).cooling == 30

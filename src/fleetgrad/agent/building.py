@@ -2,7 +2,7 @@
 
 import logging
 import math
-from dataclasses import replace
+from dataclasses import MISSING, fields, replace
 from pathlib import Path
 from typing import get_args
 
@@ -25,10 +25,14 @@ from fleetgrad.estimation.building_inputs import (
 )
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
-from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
-from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.observations import (
+    ALL_YEAR_OBSERVATION_SCHEMA,
+    HOME_OBSERVATION_SCHEMA,
+)
+from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
 from fleetgrad.estimation.day_records import DayRecord, create_days, stack_values
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
+from fleetgrad.estimation.outcome_check import is_underperforming
 from fleetgrad.estimation.own_building import OwnBuildingTask, Reward
 from fleetgrad.estimation.version_check import (
     BAND_EDGE_ACTION,
@@ -54,17 +58,26 @@ _RECOVERABLE_FAULTS = (DeviceFault.INVALID_PLAN, DeviceFault.STORAGE)
 logger = logging.getLogger(__name__)
 
 
-def _convert_nameplate(nameplate: Nameplate, has_heating: bool) -> Nameplate:
+def _convert_nameplate(nameplate: Nameplate, observation_size: int) -> Nameplate:
     """Return a validated copy whose values have shape (1,). A fleet that only cools ignores the heating."""
-    arrays = {}
-    for name, value in vars(nameplate).items():
-        if has_heating or name not in ("heating_capacity", "backup_capacity"):
+    is_home_job = observation_size == len(HOME_OBSERVATION_SCHEMA)
+    has_heating, arrays = is_home_job or observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA), {}
+    for field in fields(nameplate):
+        name, value = field.name, getattr(nameplate, field.name)
+        if field.default is MISSING or (has_heating and value is not None):
+            may_be_zero = has_heating and name.endswith(("_capacity", "_price"))
             values = arrays[name] = np.array(value, np.float64, ndmin=1)
-            is_absent_backup = name == "backup_capacity" and values.tolist() == [0]
-            if not is_absent_backup and (values.shape != (1,) or not 0 < values[0] < math.inf):
-                suffix = ", or 0 without a resistance heater" if name == "backup_capacity" else ""
+            if values.shape != (1,) or not (0 < values[0] < math.inf or (may_be_zero and values[0] == 0)):
+                suffix = ", or 0 without that equipment" * may_be_zero
                 raise InputError(f"nameplate.{name}={value}; expected one positive number{suffix}")
-    return Nameplate(**arrays)
+    if has_heating and not arrays.keys() & {"heating_capacity", "furnace_capacity"}:
+        raise InputError("nameplate.heating_capacity=None; expected a number, which is 0 without a heat pump")
+    if "heating_capacity" in arrays and not arrays.keys() & {"backup_capacity", "furnace_capacity"}:
+        raise InputError(
+            "nameplate.backup_capacity=None; expected a number, which is 0 without a resistance heater"
+        )
+    converted = Nameplate(**arrays)
+    return complete_home_nameplate(converted) if is_home_job or converted.needs_home_model else converted
 
 
 class BuildingController:
@@ -73,7 +86,7 @@ class BuildingController:
     It never explores in the building: gradients come from the model.
 
     Args:
-        nameplate: With one positive number in each field. Those for heating apply if the fleet heats.
+        nameplate: With one number in each field, and a capacity of 0 for absent equipment.
         state_directory: Keeps the log and the best version. It may be that of `AgentRuntime`.
         min_setpoint, max_setpoint: Comfort limits in °C, which no policy or schedule can override.
         own_setpoints: The occupant's (heating, cooling) setpoints in °C, which hold while no policy acts.
@@ -92,9 +105,9 @@ class BuildingController:
         own_setpoints: tuple[float, float] | None = None,
         schedule: Schedule | None = None,
     ) -> None:
-        self._has_heating = basis.spec.observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA)
         self._basis, self._schedule = basis, schedule
-        self._nameplate = _convert_nameplate(nameplate, self._has_heating)
+        self._nameplate = _convert_nameplate(nameplate, basis.spec.observation_size)
+        self._has_heating = self._nameplate.heating_capacity is not None
         self._rules = SetpointRules(self._nameplate, min_setpoint, max_setpoint, own_setpoints)
         self._records = DayLog(state_directory, self._nameplate)
         self._best_policy = self._records.read_best_policy(basis.spec)
@@ -129,12 +142,14 @@ class BuildingController:
         if not isinstance(switch, str) or switch not in get_args(Switch):
             switch = "auto"
             faults.append(DeviceFault.INVALID_SENSOR)
-        ratios = (readings.load_ratio, readings.heating_ratio, readings.backup_ratio)
+        switch = self._restrict_switch(switch)
+        ratios = (readings.load_ratio, readings.heating_ratio, readings.backup_ratio, readings.furnace_ratio)
         has_override = not math.isnan(convert_number(occupant_setpoint, -math.inf, math.inf))
         if math.isnan(readings.indoor_temperature + sum(ratios)) or (has_override and math.isnan(override)):
             faults.append(DeviceFault.INVALID_SENSOR)
 
         today = setpoints = self.acting_version = None
+        is_free = math.isnan(override) and switch != "off"
         try:
             with np.errstate(all="ignore"):
                 if (time := convert_time(plan, hour)) is None or not (today := self._records.open_day(time)):
@@ -142,7 +157,6 @@ class BuildingController:
                 else:
                     hour = time % HOUR_COUNT
                     faults += self._record_inputs(today, hour, plan, readings, switch)
-                    is_free = math.isnan(override) and switch != "off"
                     may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
                     setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
         except Exception:  # neither a policy, a schedule nor the log may leave the building without setpoints
@@ -160,6 +174,7 @@ class BuildingController:
             today.heating_setpoints[hour] = (
                 setpoints.heating if switch in ("auto", "heat") else -_DISABLED_SETPOINT
             )
+            today.is_policy[hour] = self.acting_version is not None if is_free else math.nan
             self._records.save_day(today)
         self._set_fault([*faults, self._records.fault][0])
         return setpoints
@@ -175,6 +190,14 @@ class BuildingController:
         assert self.task is not None
         weights = policy.settings.reward_weights if policy.settings else ()
         return replace(self.task, reward=Reward(*weights[: len(Reward._fields)]))
+
+    def _restrict_switch(self, switch: Switch) -> Switch:
+        """Return the position that has the effect of `switch` in a home that may only heat or only cool."""
+        can_cool = switch in ("auto", "cool") and self._nameplate.cooling_capacity.item() > 0
+        can_heat = switch in ("auto", "heat") and self._has_heating
+        if can_heat and (not self._nameplate.is_home or self._nameplate.total_heating_capacity.item() > 0):
+            return "auto" if can_cool else "heat"
+        return "cool" if can_cool else "off"
 
     def _record_inputs(
         self, today: DayRecord, hour: int, plan: DayPlan | None, readings: Readings, switch: Switch
@@ -198,11 +221,20 @@ class BuildingController:
     def _start_day(self, today: DayRecord) -> None:
         """Refit the model to the earlier days, and save the best version."""
         records = [record for record in self._records if record.has_plan]
-        models, self._model_fault = fit_and_diagnose(self._nameplate, records[:-1])
+        models, self._model_fault, errors = fit_and_diagnose(self._nameplate, records[:-1])
+        if not self._model_fault and is_underperforming(self._nameplate, records[:-1], errors):
+            self._model_fault = DeviceFault.UNDERPERFORMING
         if len(records) > 1:
             self._records.save_day(records[-2])
         temperatures = stack_values(records, "start_temperatures")[0]
-        self.task = OwnBuildingTask(self._nameplate, models, create_days(records), temperatures, Reward())
+        self.task = OwnBuildingTask(
+            self._nameplate,
+            models,
+            create_days(records),
+            temperatures,
+            Reward(),
+            self._basis.spec.observation_size,
+        )
         self._fitted_day = today
         if self._best_policy:
             self._records.save_best_policy(self._basis.spec, self._best_policy)
@@ -223,19 +255,21 @@ class BuildingController:
         choice, acting_policy = Choice.OWN_THERMOSTAT, None
         if policy and policy.may_act:
             choice, acting_policy = self._check_version(policy, today)
-        if choice == Choice.BAND_EDGE:
-            return self._rules.convert_action(BAND_EDGE_ACTION, bool(today.is_heating), "fallback")
+        is_heating = bool(today.is_heating)
+        if choice == Choice.OWN_THERMOSTAT:
+            if self._schedule is None:
+                return None
+            action = plan_schedule_actions(self._schedule, create_days([today]))[hour].item()
+            return self._rules.convert_action(action, is_heating, "fallback")
         if acting_policy:
-            parameters = self._basis.reconstruct(acting_policy.coefficients)
-            observations = today.compute_observations(self._nameplate, hour)
-            action = select_actions(self._basis.spec, parameters, observations).item()
-            setpoints = self._rules.convert_action(action, bool(today.is_heating), "policy")
+            spec, parameters = self._basis.spec, self._basis.reconstruct(acting_policy.coefficients)
+            observations = today.compute_observations(self._nameplate, hour)[:, : spec.observation_size]
+            action = select_actions(spec, parameters, observations).item()
+            setpoints = self._rules.convert_action(action, is_heating, "policy")
             self.acting_version = acting_policy.version
-            return setpoints
-        if self._schedule is None:
-            return None
-        action = plan_schedule_actions(self._schedule, create_days([today]))[hour].item()
-        return self._rules.convert_action(action, bool(today.is_heating), "fallback")
+        else:
+            setpoints = self._rules.convert_action(BAND_EDGE_ACTION, is_heating, "fallback")
+        return self._rules.limit_recovery(setpoints, today.start_temperatures[hour])
 
     def _set_fault(self, fault: DeviceFault) -> None:
         if fault and fault != self.fault:

@@ -9,8 +9,14 @@ from fleetgrad.agent.thermostat import Origin
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import Days
+from fleetgrad.estimation.building_model.home_problem import limit_recovery
 from fleetgrad.estimation.building_model.population import Nameplate
-from fleetgrad.estimation.building_model.problem import MIN_DEADBAND, SETPOINT_RANGE, compute_setpoints
+from fleetgrad.estimation.building_model.problem import (
+    COMFORT_HALF_WIDTH,
+    MIN_DEADBAND,
+    SETPOINT_RANGE,
+    compute_setpoints,
+)
 
 Switch = Literal["auto", "heat", "cool", "off"]
 
@@ -33,6 +39,7 @@ class SetpointRules:
         max_setpoint: float,
         own_setpoints: tuple[float, float] | None,
     ) -> None:
+        self._nameplate = nameplate
         self._preferred = preferred = nameplate.preferred_temperature.item()
         self._has_heating = nameplate.heating_capacity is not None
         self._deadband = deadband = MIN_DEADBAND * self._has_heating
@@ -69,6 +76,16 @@ class SetpointRules:
             min(cooling.item(), self._max_setpoint),
             None if heating is None else max(heating.item(), self._min_setpoint),
             origin if limited_action == action else "comfort_limit",
+        )
+
+    def limit_recovery(self, setpoints: Setpoints, indoor_temperature: float) -> Setpoints:
+        """Return `setpoints` with a heating setpoint that does not start a home's resistance heater."""
+        if not self._nameplate.is_home:
+            return setpoints
+        previous = self._previous.heating if self._previous else self._preferred - COMFORT_HALF_WIDTH
+        values = np.array([[setpoints.heating], [previous], [indoor_temperature]])
+        return setpoints._replace(
+            heating=max(limit_recovery(self._nameplate, *values).item(), self._min_setpoint)
         )
 
     def get_own_setpoints(self, is_heating: bool) -> Setpoints:

@@ -113,7 +113,7 @@ class EnvironmentConfig(Section, frozen=True):
     heating: bool | None = None
     """Whether the heat pumps also heat. By default they do if the calendar has cold weather."""
     homes: bool = False
-    """Homes with staged on/off equipment or furnaces, in place of heat pumps that hold any setpoint exactly."""
+    """Homes with staged on/off equipment or furnaces, in place of heat pumps that hold any setpoint."""
 
     options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies it)
     """Keyword arguments of the environment's constructor."""

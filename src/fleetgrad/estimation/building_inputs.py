@@ -17,7 +17,7 @@ PLAN_RANGES = {
     "is_event": (0, 1),
     "is_occupied": (0, 1),
 }
-_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4), (0, 2), (0, 2))
+_READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4), (0, 2), (0, 2), (0, 2))
 _RANGE_TOLERANCE = 0.02
 """A value this far outside its range is clipped. Sensors and forecasts have small offsets at zero."""
 _CLOCK_CHANGE_HOUR = 2
@@ -51,6 +51,7 @@ class Readings(NamedTuple):
     """The heat pump's heating over its capacity in that weather. For one stage, the share of run time."""
     backup_ratio: float = 0.0
     """The resistance heater's output over its capacity."""
+    furnace_ratio: float = 0.0
 
 
 def _convert_values(values: object, low: float, high: float) -> FloatArray:

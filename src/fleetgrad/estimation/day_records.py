@@ -46,10 +46,12 @@ class DayRecord:
     measured_outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
     setpoints: FloatArray = field(default_factory=_create_missing_hours)
     heating_setpoints: FloatArray = field(default_factory=_create_missing_hours)
+    is_policy: FloatArray = field(default_factory=_create_missing_hours)  # NaN if the occupant decided
     # Known at its end.
     end_temperatures: FloatArray = field(default_factory=_create_missing_hours)
     load_ratios: FloatArray = field(default_factory=_create_missing_hours)
     power: FloatArray = field(default_factory=_create_missing_hours)
+    second_stage: FloatArray = field(default_factory=_create_missing_hours)
 
     def to_document(self) -> dict[str, Any]:
         return {item.name: np.asarray(getattr(self, item.name)).tolist() for item in fields(self)}
@@ -90,13 +92,16 @@ class DayRecord:
 
     def finish_hour(self, nameplate: Nameplate, hour: int, readings: Readings) -> None:
         """Record the `readings` at the end of `hour`."""
-        heating = np.zeros(1)
+        stages = (
+            (readings.backup_ratio, nameplate.backup_capacity),
+            (readings.furnace_ratio, nameplate.furnace_capacity),
+        )
+        heating = sum((ratio * capacity for ratio, capacity in stages if capacity is not None), np.zeros(1))
+        self.second_stage[hour] = heating.item()
         if nameplate.heating_capacity is not None:
             outdoor_temperature = create_days([self]).weather.temperature[hour]
             heating += readings.heating_ratio * compute_heating_limit(nameplate, outdoor_temperature)
-        if nameplate.backup_capacity is not None:
-            heating += readings.backup_ratio * nameplate.backup_capacity
-        self.load_ratios[hour] = readings.load_ratio - (heating / nameplate.cooling_capacity).item()
+        self.load_ratios[hour] = readings.load_ratio - (heating / nameplate.reference_capacity).item()
         self.end_temperatures[hour], self.power[hour] = readings.indoor_temperature, readings.power
 
     def select_mode(self, nameplate: Nameplate) -> None:
@@ -109,7 +114,7 @@ class DayRecord:
         temperatures = _fill_gaps(self.start_temperatures[: hour + 1])[:, None]
         observer = Observer(nameplate, create_days([self]), temperatures[0])
         for temperature, load_ratio in zip(temperatures[1:], np.nan_to_num(self.load_ratios), strict=False):
-            observer.record_hour(temperature, load_ratio * nameplate.cooling_capacity)
+            observer.record_hour(temperature, load_ratio * nameplate.reference_capacity)
         return observer.get_observations(hour)
 
 
@@ -148,7 +153,8 @@ def create_log(nameplate: Nameplate, records: Sequence[DayRecord]) -> BuildingLo
         days=create_days(records),
         setpoints=np.stack([_fill_gaps(record.setpoints) for record in records], axis=-1),
         indoor_temperatures=stack_values(records, "end_temperatures") + gaps,
-        cooling=stack_values(records, "load_ratios") * nameplate.cooling_capacity + gaps,
+        cooling=stack_values(records, "load_ratios") * nameplate.reference_capacity + gaps,
         power=stack_values(records, "power"),
         heating_setpoints=np.nan_to_num(heating_setpoints, nan=-np.inf),
+        second_stage=stack_values(records, "second_stage"),
     )

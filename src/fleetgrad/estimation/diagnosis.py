@@ -1,6 +1,11 @@
-"""Fits one building's model without the days on which its sensors contradict it, and names the fault."""
+"""Fits one building's model without the days on which its sensors contradict it, and names the fault.
+
+A model's error alone is no fault, because occupants open windows and have guests. A fault needs readings that
+a working thermostat cannot give.
+"""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -8,11 +13,11 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.fitting import (
     LOAD_RATIO_STD,
-    PRIOR_STD,
     TEMPERATURE_STD,
     FittedModels,
     create_nameplate_models,
     fit_models,
+    get_prior_stds,
 )
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.day_records import DayRecord, create_log
@@ -22,44 +27,74 @@ _ITERATION_COUNT = 12
 """A real nameplate can be far from its building."""
 _MIN_HOUR_COUNT = 12
 """A day with fewer measurements is not judged."""
+_STDS = np.array([TEMPERATURE_STD, LOAD_RATIO_STD])
 # These four are in standard deviations.
 _MAX_ERROR = 3.0
 _MAX_PRIOR_DISTANCE = 6.0
 _MAX_CONSTANT_RANGE = 0.05
 _MIN_VARYING_RANGE = 3.0
+_MAX_RELATIVE_LOAD_ERROR = 0.75
+_IDLE_LOAD_RATIO = 0.1
+_SATURATED_LOAD_RATIOS = np.array([[0.7], [0.2]])
+"""Of cooling and heating. Equipment may be at its limit above these: a heat pump's falls in the cold."""
+_CALL_MARGIN, _MIN_CALL_COUNT = 0.5, 6
+"""A thermostat calls for its equipment within this many K of a setpoint. A day needs this many such hours."""
 
 
-def _diagnose_day(measurements: FloatArray, errors: FloatArray, previous_fault: int | None) -> DeviceFault:
-    """Judge a day's temperature and cooling. The arrays are in standard deviations, with shape (2, 24).
+class Diagnosis(NamedTuple):
+    models: FittedModels
+    fault: DeviceFault
+    errors: FloatArray
+    """Measured minus predicted temperatures and load ratios, with shape (2, 24, days)."""
 
-    A constant value is stuck if the model's varies, or if it was already stuck the day before.
-    """
-    is_contradicted = False
-    stuck_faults = (DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)
-    for stuck_fault, all_values, all_errors in zip(stuck_faults, measurements, errors, strict=True):
-        is_known = np.isfinite(all_errors)
-        if is_known.sum() < _MIN_HOUR_COUNT:
-            continue
-        values, known_errors = all_values[is_known], all_errors[is_known]
-        should_vary = previous_fault == stuck_fault or np.ptp(values - known_errors) > _MIN_VARYING_RANGE
-        if should_vary and np.ptp(values) < _MAX_CONSTANT_RANGE:
-            return stuck_fault
-        is_contradicted |= bool(np.square(known_errors).mean() > _MAX_ERROR**2)
+
+def _compute_rms(values: FloatArray) -> float:
+    return float(np.sqrt(np.square(values).mean()))
+
+
+def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int | None) -> DeviceFault:
+    """A constant value is stuck if the model's varies, or if it was already stuck the day before."""
+    is_known = np.isfinite(all_errors).all(axis=0)
+    if is_known.sum() < _MIN_HOUR_COUNT:
+        return DeviceFault.NONE
+    temperatures, loads = measured = np.array([record.end_temperatures, record.load_ratios])[:, is_known]
+    errors = all_errors[:, is_known]
+    predicted = measured - errors
+    # For cooling and for heating: the K by which the setpoint is missed, and the output.
+    deficits = np.array(
+        [temperatures - record.setpoints[is_known], record.heating_setpoints[is_known] - temperatures]
+    )
+    outputs = np.array([loads, -loads])
+
+    should_vary = np.ptp(predicted, axis=1) > _MIN_VARYING_RANGE * _STDS
+    should_vary[1] &= loads.any() or (deficits > -_CALL_MARGIN).sum() >= _MIN_CALL_COUNT
+    is_constant = np.ptp(measured, axis=1) < _MAX_CONSTANT_RANGE * _STDS
+    for index, fault in enumerate((DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)):
+        if is_constant[index] and (should_vary[index] or previous_fault == fault):
+            return fault
+    is_wrong_output = np.where(deficits > 0, outputs < _SATURATED_LOAD_RATIOS, outputs > _IDLE_LOAD_RATIO)
+    contradictions = np.minimum(np.fmax.reduce(np.abs(deficits) * is_wrong_output), np.abs(errors[0]))
+    load_scale = max(_compute_rms(loads), _compute_rms(predicted[1]))
+    is_contradicted = _compute_rms(contradictions) > _MAX_ERROR * TEMPERATURE_STD or _compute_rms(
+        errors[1]
+    ) > max(_MAX_ERROR * LOAD_RATIO_STD, _MAX_RELATIVE_LOAD_ERROR * load_scale)
     return DeviceFault.IMPLAUSIBLE_MODEL if is_contradicted else DeviceFault.NONE
 
 
-def fit_and_diagnose(nameplate: Nameplate, records: Sequence[DayRecord]) -> tuple[FittedModels, DeviceFault]:
-    """Return the model of the finished days in `records`, and the fault. Sets the last record's `fault`."""
+def fit_and_diagnose(nameplate: Nameplate, records: Sequence[DayRecord]) -> Diagnosis:
+    """Fit the finished days in `records`. Sets the last record's `fault`."""
+    prior = create_nameplate_models(nameplate)
     if not records:
-        return create_nameplate_models(nameplate), DeviceFault.NONE
+        return Diagnosis(prior, DeviceFault.NONE, np.empty((2, HOUR_COUNT, 0)))
     models, errors = fit_models(nameplate, create_log(nameplate, records), _ITERATION_COUNT)
+    errors = (errors[0] * _STDS[:, None]).reshape(2, -1, HOUR_COUNT).swapaxes(1, 2)
     *earlier, last = records
     if last.fault is None:
-        measurements = np.array([last.end_temperatures / TEMPERATURE_STD, last.load_ratios / LOAD_RATIO_STD])
-        previous_fault = earlier[-1].fault if earlier else None
-        last.fault = _diagnose_day(measurements, errors[0, :, -HOUR_COUNT:], previous_fault)
+        last.fault = _diagnose_day(last, errors[..., -1], earlier[-1].fault if earlier else None)
         if last.fault:
             return fit_and_diagnose(nameplate, records)
-    distances = np.abs(models.log_parameters - create_nameplate_models(nameplate).log_parameters) / PRIOR_STD
+    distances = np.abs(models.log_parameters - prior.log_parameters)[:, 0] / get_prior_stds(nameplate)
     is_plausible = distances.max() <= _MAX_PRIOR_DISTANCE and models.carnot_fraction[0] < 1
-    return models, DeviceFault(last.fault or (0 if is_plausible else DeviceFault.IMPLAUSIBLE_MODEL))
+    return Diagnosis(
+        models, DeviceFault(last.fault or (0 if is_plausible else DeviceFault.IMPLAUSIBLE_MODEL)), errors
+    )

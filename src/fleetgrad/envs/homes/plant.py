@@ -6,6 +6,7 @@ each start and from defrosting, infiltration that grows in the cold, open window
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 
@@ -45,7 +46,7 @@ class Plant(HomeModel):
 
     @cached_property
     def _inputs(self) -> tuple[FloatArray, FloatArray]:
-        """Return each hour's heat flow into each node at 0 °C, and the interior's conductance to outside."""
+        """Return each hour's heat flow into each node at 0 °C, and the node's conductance to outside."""
         homes, days, outdoor = self.homes, self.days, self.days.weather.temperature
         chances, levels, *noise = draw_uniform(self.episode_keys, 2 + HOUR_COUNT // 3, _DISTURBANCE_STREAM)
         gains = homes.occupied_gain * np.where(days.is_occupied, 1.0, VACANT_GAIN_SHARE)
@@ -58,7 +59,12 @@ class Plant(HomeModel):
         heat[0] += ventilation * outdoor + self.home.ground_conductance * GROUND_TEMPERATURE
         heat[0] += gains + compute_other_gains(self.home)
         heat[1] += outdoor / homes.envelope_resistance
-        return heat.swapaxes(0, 1), ventilation + self.home.ground_conductance
+        conductances = np.zeros_like(heat)
+        conductances[0], conductances[1] = (
+            ventilation + self.home.ground_conductance,
+            1 / homes.envelope_resistance,
+        )
+        return heat.swapaxes(0, 1), conductances.swapaxes(0, 1)
 
     def simulate_hour(
         self, hour: int, state: FloatArray, setpoints: FloatArray, heating_setpoints: FloatArray
@@ -81,7 +87,7 @@ class Plant(HomeModel):
         stops[2] = np.where(homes.is_latching, np.maximum(target, stops[2]), stops[2])
         floors = np.where(heater.total_limit[hour] > 0, -np.inf, _OTHER_HEATING_SETPOINT)
 
-        forcing, loss = rates * self._inputs[0][hour], rates[0] * self._inputs[1][hour]
+        forcing, decay = rates * self._inputs[0][hour], 1 - rates * self._inputs[1][hour]
         conductances = np.array([1 / homes.coupling_resistance, homes.mass_conductance])
         nodes, is_running = state[:3].copy(), state[3:6] > 0
         temperatures, run_counts = np.empty((_STEP_COUNT, nodes.shape[1])), np.zeros(nodes.shape, np.uint8)
@@ -91,7 +97,8 @@ class Plant(HomeModel):
             run_counts += is_running
             flows = conductances * (nodes[0] - nodes[1:])
             delivered = is_running * (warming - start_losses * ~was_running)
-            nodes[0] += delivered.sum(axis=0) - loss * nodes[0] - rates[0] * (flows[0] + flows[1])
+            nodes *= decay
+            nodes[0] += delivered.sum(axis=0) - rates[0] * (flows[0] + flows[1])
             nodes[1:] += rates[1:] * flows
             nodes += forcing
             temperatures[step] = np.maximum(nodes[0], floors, out=nodes[0])
@@ -123,7 +130,7 @@ class PlantProblem(HomeProblem):
 
     def _create_model(self) -> ThermalModel:
         model = create_model(self.buildings, self.days)
-        fields = vars(model) | {
+        fields: dict[str, Any] = vars(model) | {
             "capacitances": np.vstack([model.capacitances, self.buildings.mass_capacitance])
         }
         return Plant(**fields, homes=self.buildings, days=self.days, episode_keys=self._episode_keys)

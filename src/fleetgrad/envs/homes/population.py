@@ -45,7 +45,7 @@ class Homes(Buildings):
     mass_conductance: FloatArray  # kW/K to the interior
     hysteresis: FloatArray  # K to either side of the setpoint
     is_latching: BoolArray
-    """The second stage runs until the setpoint is reached, and not just until the room is within the droop."""
+    """The second stage runs until the setpoint is reached, not just until the room is within the droop."""
     has_manual_switch: BoolArray
     override_deviation: FloatArray
     """The occupants override at this many K from their preferred temperature."""

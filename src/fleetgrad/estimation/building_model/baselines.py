@@ -1,6 +1,7 @@
 """Non-learning controllers, and their tuning."""
 
 from collections.abc import Callable, Sequence
+from functools import cache
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -139,10 +140,13 @@ def tune_precooling(problem: ControlProblem) -> PrecoolingSchedule:
     """Maximize the mean return on `problem` by coordinate ascent."""
     plan_actions = create_precooling_planner(problem.days)
 
+    @cache
+    def rate_schedule(schedule: PrecoolingSchedule) -> float:
+        return float(problem.compute_schedule_returns(plan_actions(schedule)).mean())
+
     def tune_field(schedule: PrecoolingSchedule, name: str) -> PrecoolingSchedule:
         def compute_return(value: float) -> float:
-            actions = plan_actions(schedule._replace(**{name: value}))
-            return float(problem.compute_schedule_returns(actions).mean())
+            return rate_schedule(schedule._replace(**{name: value}))
 
         is_duration = name.endswith("_hours")
         best = max(range(17), key=compute_return) if is_duration else _search_action(compute_return)

@@ -50,6 +50,7 @@ class BuildingLog:
     cooling: FloatArray  # kW of heat, estimated from run times; negative for heating
     power: FloatArray  # kW of electricity
     heating_setpoints: FloatArray | None = None
+    second_stage: FloatArray | None = None  # kW of heat from the resistance heater or the furnace
 
 
 class FittedModels(NamedTuple):
@@ -139,6 +140,10 @@ class _Replay:
         self._previous_rows = rows - ~self._is_first_day
         self._nameplate, self._log = select_rows(nameplate, self._building_indexes), select_rows(log, rows)
         self._measurements = np.array([self._log.indoor_temperatures, self._log.cooling])
+        if nameplate.is_home:  # a home that only cools has some other heating, which is not measured
+            self._measurements[
+                ..., (self._nameplate.total_heating_capacity == 0) & (self._log.days.load_signs < 0)
+            ] = np.nan
         self._start_state = np.array([self._nameplate.preferred_temperature + 1.5] * 2)
 
     def compute_errors(self, models: FittedModels, offsets: FloatArray) -> FloatArray:
@@ -170,9 +175,11 @@ def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
     powers = np.array([model.compute_power(log.cooling), log.power])
     if model.heater:  # near the heat pump's limit, the meter may include the back-up
         powers[:, -log.cooling > _MAX_METERED_HEATING_RATIO * model.heater.heat_pump_limit] = 0
+    if log.second_stage is not None:
+        powers[:, log.second_stage > 0] = 0
     powers[:, np.isnan(powers).any(axis=0)] = 0
     hourly_powers = np.ascontiguousarray(powers.swapaxes(1, 2)).reshape(2, building_count, -1)
-    nominal, metered = hourly_powers.sum(axis=2) + nameplate.cooling_capacity / 3
+    nominal, metered = hourly_powers.sum(axis=2) + nameplate.reference_capacity / 3
     fractions: FloatArray = NOMINAL_CARNOT_FRACTION * nominal / metered
     return fractions
 

@@ -1,4 +1,4 @@
-"""A home's equipment: a heat pump, and a second stage that starts when the room is a droop below the setpoint.
+"""A home's equipment: a heat pump, and a second stage that starts at a droop below the setpoint.
 
 The second stage is a resistance heater or a furnace. Without a heat pump, it holds the setpoint itself.
 Outputs are in rated kW, which is what a thermostat's run times measure.
@@ -76,6 +76,13 @@ class HomeModel(ThermalModel):
         assert heating_setpoints is not None
         state, (cooling, heat_pump, second_stage) = self.run_hour(hour, state, setpoints, heating_setpoints)
         return state, cooling - heat_pump - second_stage
+
+    def compute_steady_cooling(self, interior_temperature: FloatArray) -> FloatArray:
+        delivered, home = super().compute_steady_cooling(interior_temperature), self.home
+        heat_pump = np.clip(-delivered / home.heating_output, 0, self.heater.heat_pump_limit)
+        return np.where(
+            delivered > 0, delivered / home.cooling_output, delivered - heat_pump * (1 - home.heating_output)
+        )
 
     def compute_stage_power(
         self, hour: int, cooling: FloatArray, heat_pump: FloatArray, second_stage: FloatArray

@@ -80,12 +80,19 @@ class Nameplate:
         return (self.heating_capacity > 0) & (self.backup_capacity > 0)
 
     @property
+    def total_heating_capacity(self) -> FloatArray:
+        """Of a home."""
+        total: FloatArray = np.array(
+            [self.heating_capacity, self.backup_capacity, self.furnace_capacity]
+        ).sum(0)
+        return total
+
+    @property
     def reference_capacity(self) -> FloatArray:
         """The unit of load ratios: the cooling capacity, or else half of all heating capacity."""
         if not self.is_home:
             return self.cooling_capacity
-        heating = np.array([self.heating_capacity, self.backup_capacity, self.furnace_capacity]).sum(axis=0)
-        return np.where(self.cooling_capacity > 0, self.cooling_capacity, heating / 2)
+        return np.where(self.cooling_capacity > 0, self.cooling_capacity, self.total_heating_capacity / 2)
 
 
 def complete_home_nameplate(nameplate: Nameplate) -> Nameplate:

@@ -196,7 +196,7 @@ class ControlProblem:
         reward_gradients: FloatArray,
         gradients: FloatArray,
     ) -> FloatArray:
-        """Add the terms of `_price_hour` to the carried `gradients`, and return the gradient for the power."""
+        """Add the terms of `_price_hour` to the carried `gradients`, and return that for the power."""
         violation_gradients = -2 * reward_gradients * self.discomfort_prices[hour] * transition.violation
         if (limit := self.reward.discomfort_limit) is not None:
             excess_gradients = -reward_gradients * self.excess_discomfort_prices

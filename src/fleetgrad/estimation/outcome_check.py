@@ -1,0 +1,53 @@
+"""Compares what a building measured under the policy with what its model predicts for the same setpoints."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH, REFERENCE_FLOOR_AREA
+from fleetgrad.estimation.building_model.thermal import compute_heating_limit
+from fleetgrad.estimation.day_records import DayRecord, create_days, stack_values
+
+_DAY_COUNT = 14
+_MIN_CONTROL_HOUR_COUNT = 24
+_SENSOR_MARGIN = 0.5  # K beyond the comfort band that noise and cycling explain
+_RELATIVE_TOLERANCE = 0.5
+# These two apply to one day, and grow with the square root of the number of days.
+_DISCOMFORT_TOLERANCE = 6.0  # K·h
+_BACKUP_TOLERANCE = 10.0  # kWh per 150 m²
+
+
+def _exceeds_prediction(values: FloatArray, is_policy: FloatArray, tolerance: float) -> bool:
+    """Test each run of days up to the last. `values` is (measured, predicted), with shape (2, 24, days).
+
+    An error that also occurs in the hours without the policy is not the policy's.
+    """
+    errors, predicted = values[0] - values[1], values[1]
+    is_treated, is_control = (np.isfinite(errors) & (is_policy == flag) for flag in (1, 0))
+    bias = max(errors[is_control].mean(), 0) if is_control.sum() >= _MIN_CONTROL_HOUR_COUNT else 0
+    excess = np.where(is_treated, errors - bias - _RELATIVE_TOLERANCE * predicted, 0).sum(axis=0)
+    day_counts = is_treated.any(axis=0)[::-1].cumsum()
+    return bool((excess[::-1].cumsum() > tolerance * np.sqrt(day_counts)).any())
+
+
+def is_underperforming(nameplate: Nameplate, records: Sequence[DayRecord], errors: FloatArray) -> bool:
+    """Return True if discomfort or back-up energy was clearly worse than predicted, by `Diagnosis.errors`."""
+    if not records:
+        return False
+    records, errors = records[-_DAY_COUNT:], errors[..., -_DAY_COUNT:]
+    days, temperatures = create_days(records), stack_values(records, "end_temperatures")
+    is_policy = np.where(stack_values(records, "fault") > 0, np.nan, stack_values(records, "is_policy"))
+    deviations = np.abs([temperatures, temperatures - errors[0]] - nameplate.preferred_temperature)
+    discomfort = np.maximum(deviations - COMFORT_HALF_WIDTH - _SENSOR_MARGIN, 0) * days.is_occupied
+    if _exceeds_prediction(discomfort, is_policy, _DISCOMFORT_TOLERANCE):
+        return True
+    if nameplate.heating_capacity is None or not nameplate.has_staged_backup.item():
+        return False
+    heating = (errors[1] - stack_values(records, "load_ratios")) * nameplate.reference_capacity
+    predicted = np.maximum(heating - compute_heating_limit(nameplate, days.weather.temperature), 0)
+    tolerance = _BACKUP_TOLERANCE * nameplate.floor_area.item() / REFERENCE_FLOOR_AREA
+    return _exceeds_prediction(
+        np.array([stack_values(records, "second_stage"), predicted]), is_policy, tolerance
+    )
