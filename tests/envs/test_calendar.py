@@ -274,3 +274,14 @@ def test_weather_averages_records_of_the_calendars_year(read_file):
 def test_unusable_weather_is_refused(read_file, text, message):
     with pytest.raises(InputError, match=message):
         read_file("weather_file", text)
+
+
+@pytest.mark.parametrize("elevation", ["", "1600,BSk"])
+def test_weather_time_zone_is_the_ninth_field(read_file, elevation):
+    location = ",".join([*WEATHER_LINES[0].split(",")[:9], elevation])
+    expected = read_file("weather_file", "\n".join(WEATHER_LINES)).weather
+    np.testing.assert_array_equal(
+        read_file("weather_file", "\n".join([location, *WEATHER_LINES[1:]])).weather, expected
+    )
+    with pytest.raises(InputError, match="time zone in field 9"):
+        read_file("weather_file", "\n".join(["LOCATION,A,B,-,-,-,725650,50,8,1,90", *WEATHER_LINES[1:]]))

@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.reports.rollout.arms import find_experiment
-from fleetgrad.reports.rollout.meter_file import MeterReadings
-from fleetgrad.reports.rollout.report import compare_arms, select_intervals
+from fleetgrad.reports.rollout.completeness import select_intervals
+from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.rollout.report import compare_arms
 
 WEEK = 168
 STARTS = datetime(2026, 7, 13, tzinfo=UTC).timestamp() + 3600 * np.arange(2 * WEEK)
@@ -64,8 +65,10 @@ class Fleet:
         return history, np.where(is_acting[:, None], self.acting, self.control).astype(np.float32)
 
     def create_report(self, history, energies, first_hour=0):
-        readings = MeterReadings(self.names, STARTS[first_hour:], 3600, energies[:, first_hour:])
-        experiment = find_experiment(history, self.names, STARTS[first_hour], STARTS[-1] + 3600)
+        readings = MeterReadings(
+            self.names, STARTS[first_hour : energies.shape[1]], 3600, energies[:, first_hour:]
+        )
+        experiment = find_experiment(history, self.names, STARTS[first_hour], readings.starts[-1] + 3600)
         intervals = select_intervals(readings, experiment)
         hours = first_hour + intervals
         return compare_arms(readings, experiment, intervals, UTC, PRICES[hours], IS_EVENT[hours])

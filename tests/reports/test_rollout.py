@@ -1,5 +1,6 @@
 import json
-from datetime import UTC, datetime
+from collections import Counter
+from datetime import UTC, date
 
 import numpy as np
 import pytest
@@ -7,78 +8,13 @@ from typer.testing import CliRunner
 
 from fleetgrad.cli.output import create_application
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
+from fleetgrad.config.environment import CalendarConfig
+from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import find_experiment
-from fleetgrad.reports.rollout.meter_file import MeterFormat, read_meter_file
-from tests.reports.meters import STARTS, WEEK, Change, Fleet
-
-
-@pytest.fixture
-def read_text(tmp_path):
-    def read(text, **settings):
-        (tmp_path / "meters.csv").write_text(text)
-        return read_meter_file(tmp_path / "meters.csv", "America/Denver", MeterFormat(**settings))
-
-    return read
-
-
-@pytest.mark.parametrize(
-    ("text", "settings"),
-    [
-        ("meter,start,kwh\nb,2026-07-14 16:15,2\na,2026-07-14 16:00,0.5\na,2026-07-14 16:15,n/a", {}),
-        (
-            "\ufeffName:;Export\r\n\r\nMeter ID;Date;Start Time;End Time;Usage;Units\r\n"
-            "a;14.07.2026;16:00;16:14;0,5;kWh\r\n\r\n;;;;;\r\n \r\n"
-            "Meter ID;Date;Start Time;End Time;Usage;Units\r\n b ;14.07.2026;16:15;16:29;2000;Wh\r\n",
-            {},
-        ),
-        ("name,Interval End (UTC),Demand (kW)\na,2026-07-14 22:15,2\nb,2026-07-14 22:30,8", {}),
-        (
-            "SP,Read,Qty,Channel\na,7/14/2026 4:00 PM,500,E1\nb,7/14/2026 4:15 PM,2000,E1\nb,none,x,B1",
-            {
-                "columns": {"meter": "SP", "start": "Read", "energy": "Qty"},
-                "select": {"Channel": "E1"},
-                "unit": "Wh",
-            },
-        ),
-    ],
-    ids=range(4),
-)
-def test_meter_exports_give_the_same_readings(read_text, text, settings):
-    readings = read_text(text, **settings)
-    assert (readings.names, readings.interval_seconds) == (["a", "b"], 900)
-    assert readings.starts[0] == datetime(2026, 7, 14, 22, tzinfo=UTC).timestamp()
-    np.testing.assert_array_equal(readings.energy_kwh, [[0.5, np.nan], [np.nan, 2]])
-
-
-def format_day(template, header="meter,start,kwh"):
-    return header + "".join("\n" + template.format(f"2026-11-01 {hour}:00", hour) for hour in range(24))
-
-
-@pytest.mark.parametrize(
-    ("text", "message"),
-    [
-        ("meter,start,kwh\n", "no rows below the header|cannot read the rows"),
-        (format_day("a,{},1", "meter,timestamp,kwh"), "set `columns`"),
-        (format_day("a,{},1", "meter,start,usage"), "no energy unit"),
-        (format_day("a,{},1,10", "meter,start,kwh,multiplier"), "meaning of a row: multiplier"),
-        (format_day("a,{},100{:02}"), "only rise"),
-        (format_day("a,{},1") + "\n\na,2026-11-02 00:00,high", "line 27, kwh='high'"),
-        (format_day("a,{},1") + "\na,2026-11-01 05:00,2", "line 7: another row has a different reading"),
-        (format_day("a,{},1") + "\nb,2026-11-01 05:15,2", "meter='a' have longer intervals"),
-        (format_day("a,{},1") + "\nb,2026-11-01 05:00,0,5", "Expected 3 columns, got 4"),
-        ("meter,start,kwh\na,2026-07-01,1\na,2026-07-02,1", "expected an hour"),
-    ],
-    ids=lambda value: value[-20:],
-)
-def test_ambiguous_meter_file_is_refused(read_text, text, message):
-    with pytest.raises(InputError, match=message):
-        read_text(text)
-
-
-def test_repeated_local_hour_is_left_out(read_text):
-    readings = read_text(format_day("a,{},1") + "\na,2026-11-01 1:00,2")
-    assert readings.energy_kwh.tolist() == [[1] * 23]
+from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.rollout.report import create_report
+from tests.reports.meters import IS_EVENT, STARTS, WEEK, Change, Fleet
 
 
 def test_period_is_the_latest_stage_with_a_control_group():
@@ -127,6 +63,63 @@ def test_missing_readings_are_not_counted_as_savings():
     report = fleet.create_report(history, energies)
     assert report.incomplete_count == 1
     assert report.metrics["energy_kwh"].acting.value == pytest.approx(expected, rel=0.005)
+    energies[:300, WEEK + 16 : WEEK + 18] = np.nan
+    (warning,) = fleet.create_report(history, energies).warnings
+    assert warning.startswith("2 of 168 intervals are left out, the first at 2026-07-20 16:00")
+
+
+@pytest.mark.parametrize(("large_fraction", "missing_fraction"), [(0.04, 0), (0, 0.4)])
+def test_no_effect_is_rarely_significant_with_large_meters_or_gaps(large_fraction, missing_fraction):
+    fleet = Fleet(400)
+    fleet.control[: round(400 * large_fraction)] *= 40
+    fleet.control[: round(400 * missing_fraction), IS_EVENT] = np.nan
+    fleet.acting, directions = fleet.control, Counter()
+    for seed in range(120):
+        history, energies = fleet.assign_arms(0.1, seed)
+        metrics = fleet.create_report(history, energies[:, : 12 * 24], 10 * 24).metrics
+        directions[metrics["event_kw"].describe_direction() if "event_kw" in metrics else "none"] += 1
+    # At 5% a count of 12 has a probability of 2%.
+    assert directions["lower"] + directions["higher"] < 12 < 90 < directions["inconclusive"]
+
+
+def test_meters_that_are_absent_from_one_group_withhold_the_verdict():
+    fleet = Fleet(200)
+    history, energies = fleet.assign_arms(0.5, 0)
+    for absent_acting_count, is_reliable in ((15, True), (30, False)):
+        absent = {f"absent-{i}": [Change(0, i < absent_acting_count, 0.5)] for i in range(30)}
+        report = fleet.create_report(history | absent, energies)
+        assert [arm.absent_count for arm in report.exclusions.values()] == [
+            absent_acting_count,
+            30 - absent_acting_count,
+        ]
+        assert (
+            (report.metrics["cost"].describe_direction() != "unreliable")
+            == is_reliable
+            == (not report.warnings)
+        )
+
+
+@pytest.mark.parametrize(("minutes", "expected_cost"), [(30, 2.55), (60, 2.8875)])
+def test_stored_calendar_applies_to_the_meters_own_intervals(tmp_path, minutes, expected_cost):
+    (tmp_path / "tariff").write_text("start,price\n16:30,0.4\n18:30,0.1")
+    (tmp_path / "events").write_text("start,end\n2026-07-13 16:30,2026-07-13 18:30")
+    files = {f"{name}_file": str(tmp_path / name) for name in ("tariff", "events")}
+    config = CalendarConfig("UTC", date(2026, 7, 13), date(2026, 7, 17), **files)
+    # Acting meters draw 2.5 kW for half an hour before and after the event, and 0.25 kW in it.
+    power = np.ones((20, 48), np.float32)
+    power[:10, 32:38] = [2.5, 0.25, 0.25, 0.25, 0.25, 2.5]
+    history = {str(i): [Change(0, i < 10, 0.5)] for i in range(20)}
+    energies = power.reshape(20, -1, minutes // 30).sum(axis=2) / 2
+    readings = MeterReadings(
+        [*history], STARTS[0] + np.arange(0, 86400, 60 * minutes), 60 * minutes, energies
+    )
+    experiment = find_experiment(history, readings.names, STARTS[0], STARTS[24])
+    report = create_report(
+        readings, experiment, UTC, config, Calendar.from_arrays(read_calendar(config).to_arrays())
+    )
+    assert report.metrics["event_kw"].acting.value == pytest.approx(0.25)
+    assert report.metrics["cost"].acting.value == pytest.approx(expected_cost)
+    assert len(report.warnings) == (minutes == 60)
 
 
 def test_command_reports_exact_values_and_writes_a_plot(tmp_path, monkeypatch):
@@ -160,6 +153,8 @@ def test_command_reports_exact_values_and_writes_a_plot(tmp_path, monkeypatch):
     assert differences == pytest.approx(expected, rel=1e-4)
     assert (report["acting_count"], report["unassigned_count"]) == (10, 1)
     assert (tmp_path / "plot.png").read_bytes().startswith(b"\x89PNG")
-    output = run("--time-zone", "UTC").output
+    history["renamed"] = history.pop("m0")
+    (tmp_path / "names.csv").write_text("name,meter\nrenamed,m0")
+    output = run("--time-zone", "UTC", "--meter-names", "names.csv").output
     assert "lower" in output
     assert "no tariff covers" in output

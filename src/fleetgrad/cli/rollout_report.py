@@ -14,11 +14,12 @@ from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.files import convert_table, read_toml
 from fleetgrad.config.intervals import load_time_zone
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.envs.buildings.calendar import Calendar, find_hour_indexes, read_calendar
+from fleetgrad.config.tables import read_table
+from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import ArmHistory, find_experiment
 
-if TYPE_CHECKING:  # the other rollout commands do not wait for Arrow and SciPy
+if TYPE_CHECKING:  # the other rollout commands do not wait for Polars and SciPy
     from fleetgrad.reports.rollout.report import RolloutReport
 
 
@@ -33,7 +34,10 @@ class CommittedRollout(NamedTuple):
 def _print_report(report: "RolloutReport", as_json: bool) -> None:
     document = vars(report).copy()
     if not as_json:
-        del document["hourly_kw"]
+        del document["hourly_kw"], document["warnings"]
+        document["exclusions"] = [
+            {"group": name} | vars(counts) for name, counts in report.exclusions.items()
+        ]
         document["metrics"] = [
             {
                 "per meter": name,
@@ -46,12 +50,23 @@ def _print_report(report: "RolloutReport", as_json: bool) -> None:
             for name, effect in report.metrics.items()
         ]
     print_result(document, as_json)
-    if "cost" not in report.metrics:
-        typer.echo(
-            f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "
-            "pass a --scenario whose calendar has the tariff and events of these days",
-            err=True,
-        )
+    for warning in report.warnings:
+        typer.echo(f"warning: {warning}", err=True)
+
+
+def _rename_devices(history: ArmHistory, path: Path) -> ArmHistory:
+    """Return the history by meter ID. A device that the file lacks keeps its name."""
+    table = read_table(path, ["name", "meter"])
+    for column in ("name", "meter"):
+        last_indexes = {text: index for index, text in enumerate(table.columns[column])}
+        for index, text in enumerate(table.columns[column]):
+            if not text or last_indexes[text] != index:
+                raise table.create_error(
+                    index, column, "expected one meter per device, and one device per meter"
+                )
+    meters = dict(zip(table.columns["name"], table.columns["meter"], strict=True))
+    renamed = {meters[name]: changes for name, changes in history.items() if name in meters}
+    return {name: changes for name, changes in history.items() if name not in meters} | renamed
 
 
 def _read_scenario_calendar(path: Path) -> tuple[CalendarConfig, Calendar]:
@@ -76,6 +91,9 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         format_path: Annotated[
             Path | None, typer.Option("--format", help="TOML that names the file's columns and unit.")
         ] = None,
+        meter_names: Annotated[
+            Path | None, typer.Option(help="CSV with each device's name and meter, if they differ.")
+        ] = None,
         until: Annotated[
             datetime | None, typer.Option(help="Report the last stage before this local time.")
         ] = None,
@@ -84,13 +102,16 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         as_json: JsonOption = False,
     ) -> None:
         """Compare the meters of the devices that act on the policy with those of the control group."""
-        from fleetgrad.reports.rollout.meter_file import MeterFormat, read_meter_file
-        from fleetgrad.reports.rollout.report import compare_arms, select_intervals
+        from fleetgrad.reports.rollout.meter_file import read_meter_file
+        from fleetgrad.reports.rollout.meter_format import MeterFormat
+        from fleetgrad.reports.rollout.report import create_report
 
         file_format = convert_table(
             read_toml(format_path) if format_path else {}, MeterFormat, str(format_path)
         )
         history, config, calendar = read_rollout(directory)
+        if meter_names:
+            history = _rename_devices(history, meter_names)
         if scenario:
             config, calendar = _read_scenario_calendar(scenario)
         if not (zone_name := time_zone or (config and config.time_zone)):
@@ -100,12 +121,7 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         end = readings.starts[-1] + readings.interval_seconds
         end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
         experiment = find_experiment(history, readings.names, readings.starts[0], end)
-        intervals = select_intervals(readings, experiment)
-        prices = is_event = None
-        if config and calendar and (hours := find_hour_indexes(config, readings.starts[intervals])):
-            prices = None if calendar.prices is None else calendar.prices[hours]
-            is_event = None if calendar.events is None else calendar.events.is_active[hours]
-        report = compare_arms(readings, experiment, intervals, zone, prices, is_event)
+        report = create_report(readings, experiment, zone, config, calendar)
         _print_report(report, as_json)
         if plot:
             from fleetgrad.reports.rollout.plot import plot_rollout_report

@@ -82,7 +82,7 @@ def parse_numbers(texts: list[str], is_comma_separated: bool) -> list[float]:
     return [value for value in (with_comma if None in with_point else with_point) if value is not None]
 
 
-def _infer_day_first(texts: list[str]) -> bool:
+def _infer_day_first(texts: list[str], default: bool | None) -> bool:
     """Decide the order of dates such as 01/07/2026 from the values above 12. Dotted dates are day first."""
     dates = {
         index: match for index, text in enumerate(texts) if (match := _NUMERIC_DATE_PATTERN.search(text))
@@ -94,9 +94,11 @@ def _infer_day_first(texts: list[str]) -> bool:
     if day_first or month_first:
         return bool(day_first)
     for index, match in dates.items():
-        if match[2] != "." and int(match[1]) != int(match[3]):
-            raise CellError(index, "ambiguous order of day and month; write the date as YYYY-MM-DD")
-    return True
+        if default is None and match[2] != "." and int(match[1]) != int(match[3]):
+            raise CellError(
+                index, "ambiguous order of day and month; write YYYY-MM-DD, or set `is_day_first`"
+            )
+    return default is not False
 
 
 def _resolve_offset(name: str | None, offset_seconds: int | None) -> int | None:
@@ -153,9 +155,9 @@ def _refuse_ranges(texts: list[str], values: list[datetime], time_zone: tzinfo) 
         raise CellError(min(offset_hours), problem)
 
 
-def parse_datetimes(texts: list[str], time_zone: tzinfo) -> list[datetime]:
+def parse_datetimes(texts: list[str], time_zone: tzinfo, is_day_first: bool | None) -> list[datetime]:
     """Return the times as written: those without a UTC offset are naive."""
-    is_day_first = _infer_day_first(texts)
+    is_day_first = _infer_day_first(texts, is_day_first)
     values = []
     for index, text in enumerate(texts):
         try:

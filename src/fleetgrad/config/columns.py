@@ -14,7 +14,8 @@ from fleetgrad.config.environment import FileFormat
 from fleetgrad.config.tables import Table, normalize_name, read_table
 from fleetgrad.errors import InputError
 
-Roles = Mapping[str, str]
+Columns = Mapping[str, list[str]]
+Roles = dict[str, str]
 """The normalized column name for each role that the file has."""
 
 ZONE_WORD = r"(?:utc|gmt|(?:a[kecw]|nz|[aecmphbijk])[sdp]t|[cew]es?t|[ecmp]t|mes?z)"
@@ -91,12 +92,12 @@ class Schema:
                 raise InputError(f"{path}: {self.format_key} leaves no column for the {group[0]}")
         return roles
 
-    def refuse_unread_columns(
-        self, path: Path, columns: Mapping[str, Iterable[str]], roles: Roles, file_format: FileFormat
-    ) -> None:
+    def list_unread_columns(self, names: Iterable[str], roles: Roles, file_format: FileFormat) -> list[str]:
         known = {*roles.values(), *map(normalize_name, (*file_format.ignored_columns, *file_format.select))}
-        names = [name for name in columns if name not in known and not _is_insignificant(name, columns[name])]
-        if names:
+        return [name for name in names if name and name not in known]
+
+    def refuse_significant_columns(self, path: Path, unread: Columns, file_format: FileFormat) -> None:
+        if names := [name for name, texts in unread.items() if not _is_insignificant(name, texts)]:
             ignored = json.dumps([*file_format.ignored_columns, *names], ensure_ascii=False)
             raise InputError(
                 f"{path}: unread columns may change the meaning of a row: {', '.join(names)}. In "
@@ -114,7 +115,8 @@ class Schema:
         for header, value in file_format.select.items():
             table = table.select_rows(find_value(path, header, table.columns[normalize_name(header)], value))
         roles = self.assign_roles(path, table.columns, file_format)
-        self.refuse_unread_columns(path, table.columns, roles, file_format)
+        unread = self.list_unread_columns(table.columns, roles, file_format)
+        self.refuse_significant_columns(path, {name: table.columns[name] for name in unread}, file_format)
         return table, roles
 
 

@@ -70,6 +70,8 @@ class FileFormat(Section, frozen=True, omit_defaults=True):
     """Headers of columns that do not change the meaning of a row."""
     time_zone: str = ""
     """The IANA zone of the file's times without an offset, if it is not the calendar's."""
+    is_day_first: bool | None = None
+    """Whether 01/07/2026 is in July, if no date of the file shows the order."""
 
 
 class CalendarConfig(Section, frozen=True, omit_defaults=True):

@@ -1,10 +1,10 @@
 """The start and end of each row of a price, event or meter export."""
 
 import re
-from collections import Counter
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, time, timedelta, tzinfo
 from functools import partial
+from statistics import multimode
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 import numpy as np
@@ -38,6 +38,11 @@ def _convert_to_seconds(values: list[datetime], time_zone: tzinfo) -> FloatArray
     )
 
 
+def find_mode(values: FloatArray) -> float:
+    """Return the smallest of the most frequent values, or infinity if there are none."""
+    return float(min(multimode(values.tolist()), default=np.inf))
+
+
 def _round_inclusive_ends(ends: FloatArray) -> FloatArray:
     """Exports write the end 16:00 also as 15:59 or 15:59:59."""
     shortfalls = -ends % 300
@@ -54,7 +59,7 @@ class Intervals:
     is_skipped: BoolArray
     """The start is a local time that daylight saving skips."""
     is_repeated: BoolArray
-    """The start is a local time that daylight saving repeats."""
+    """The row depends on a local time that daylight saving repeats."""
     is_ambiguous: BoolArray
     """The start is repeated, and the row order does not resolve it."""
 
@@ -63,8 +68,7 @@ class TimeColumns:
     """Reads the columns with the roles start, end, date and end_date."""
 
     def __init__(self, table: Table, roles: Roles, time_zone: str, file_format: FileFormat) -> None:
-        self._table, self._roles = table, dict(roles)
-        self._is_zone_explicit = bool(file_format.time_zone)
+        self._table, self._roles, self._format = table, dict(roles), file_format
         self._time_zone = load_time_zone(file_format.time_zone or time_zone)
         self.column = roles.get("start") or roles["end"]
         """The column that identifies a row's time in messages."""
@@ -94,7 +98,7 @@ class TimeColumns:
     def get_time_zone(self, column: str, values: list[datetime]) -> tzinfo:
         """Return the zone of a column's naive `values`. A zone in its header is applied, or must match."""
         words = {word for word in column.split("_") if re.fullmatch(ZONE_WORD, word)}
-        if self._is_zone_explicit:
+        if self._format.time_zone:
             return self._time_zone
         if re.search(r"(utc|gmt)(?!_?\d)(_|$)", column):
             return UTC
@@ -109,7 +113,9 @@ class TimeColumns:
 
     def _parse_datetimes(self, role: str, date_role: str = "") -> list[datetime]:
         table, name = self._view_role(role)
-        parse = partial(cells.parse_datetimes, time_zone=self._time_zone)
+        parse = partial(
+            cells.parse_datetimes, time_zone=self._time_zone, is_day_first=self._format.is_day_first
+        )
         if date_role not in self._roles:
             return table.parse_column(name, parse)
         days = self._parse_datetimes(date_role)
@@ -147,10 +153,9 @@ class TimeColumns:
 
     def _infer_duration(self, ends: FloatArray) -> float:
         """Return the spacing of a file that has only ends, such as hour-ending prices."""
-        spacings = np.diff(np.unique(ends))
-        if not len(spacings):
+        if np.isinf(spacing := find_mode(np.diff(np.unique(ends)))):
             raise InputError(f"{self._table.path}: one end does not give a duration; add a `start` column")
-        return float(spacings.min())
+        return spacing
 
     def parse_daily_intervals(self) -> tuple[FloatArray, FloatArray | None]:
         """Return the (starts, ends) of a file without dates, in seconds after midnight."""
@@ -179,34 +184,35 @@ class TimeColumns:
 
     def parse_intervals(self) -> Intervals:
         """A repeated local time is resolved only if it appears twice in a file in chronological order."""
-        duration = 0.0
+        duration, end_values = 0.0, None
         if "start" in self._roles:
             values = self._parse_datetimes("start", "date")
             self._refuse_hour_ending_starts([value.time() for value in values])
+            end_values = self._parse_ends(values) if "end" in self._roles else None
         else:
-            values = self._parse_datetimes("end", "end_date" if "end_date" in self._roles else "date")
-            duration = self._infer_duration(_convert_to_seconds(values, UTC)[0])
-            values = [value - timedelta(seconds=duration) for value in values]
+            end_values = self._parse_datetimes("end", "end_date" if "end_date" in self._roles else "date")
+            duration = self._infer_duration(_convert_to_seconds(end_values, UTC)[0])
+            values = [value - timedelta(seconds=duration) for value in end_values]
         first, second = _convert_to_seconds(values, self.get_time_zone(self.column, values))
-        starts, is_repeated = first.copy(), first < second
-        is_ambiguous = is_repeated.copy()
+        starts, is_repeated, is_ambiguous = first.copy(), first < second, first < second
         if (np.diff(first[first == second]) >= 0).all():
-            for value, count in Counter(first[is_repeated].tolist()).items():
-                if count == 2:
-                    indexes = np.flatnonzero(is_repeated & (first == value))
+            for value in set(first[is_repeated].tolist()):
+                if len(indexes := np.flatnonzero(is_repeated & (first == value))) == 2:
                     starts[indexes[1]], is_ambiguous[indexes] = second[indexes[1]], False
-        ends = starts + duration if duration else None
-        if "end" in self._roles and not duration:
-            end_values = self._parse_ends(values)
-            early, late = _convert_to_seconds(end_values, self.get_time_zone(self._roles["end"], end_values))
-            ends = np.where(early > starts, early, late)
-            # The first of two rows 02:00 to 03:00 ends when the clocks go back, not an hour later.
-            ends -= (second - first) * (is_repeated & (starts == first) & (early == late))
-            ends = _round_inclusive_ends(ends)
-            for index in np.flatnonzero((ends <= starts) & (first <= second)).tolist():
-                problem = f"not after start={self._texts['start'][index]!r}"
-                raise self._table.create_error(index, self._roles["end"], problem)
-        return Intervals(starts, ends, first > second, is_repeated, is_ambiguous)
+        if end_values is None:
+            return Intervals(starts, None, first > second, is_repeated, is_ambiguous)
+        early, late = _convert_to_seconds(end_values, self.get_time_zone(self._roles["end"], end_values))
+        ends = np.where(early > starts, early, late)
+        # The first of two rows 02:00 to 03:00 ends when the clocks go back, not an hour later.
+        ends -= (second - first) * (is_repeated & (starts == first) & (early == late))
+        ends = starts + duration if duration else _round_inclusive_ends(ends)
+        is_end_ambiguous = (early < late) & ((duration > 0) | (ends <= starts))
+        for index in np.flatnonzero((ends <= starts) & (first <= second) & ~is_end_ambiguous).tolist():
+            problem = f"not after start={self._texts['start'][index]!r}"
+            raise self._table.create_error(index, self._roles["end"], problem)
+        return Intervals(
+            starts, ends, first > second, is_repeated | is_end_ambiguous, is_ambiguous | (ends <= starts)
+        )
 
     def require_exact_starts(self, intervals: Intervals, is_used: BoolArray) -> None:
         for is_invalid, problem in (

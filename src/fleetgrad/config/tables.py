@@ -10,7 +10,6 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
-from itertools import islice
 from pathlib import Path
 from typing import TypeVar
 
@@ -23,6 +22,8 @@ _DELIMITERS = ",;\t|"
 _SPACE_PATTERN = re.compile("[\u00a0\u2000-\u200a\u202f\u205f\u3000]")
 
 Value = TypeVar("Value")
+Row = tuple[int, list[str]]
+"""(number of the first line, cells)."""
 
 
 @dataclass(frozen=True)
@@ -73,46 +74,45 @@ def normalize_spaces(text: str) -> str:
 
 
 @contextmanager
-def translate_read_errors(path: Path) -> Iterator[None]:
+def open_text(path: Path, max_bytes: int, encoding: str = "utf-8-sig") -> Iterator[io.TextIOWrapper]:
     try:
-        yield
+        if (size := path.stat().st_size) > max_bytes:
+            raise InputError(f"{path}: size={size} bytes exceeds the limit of {max_bytes}")
+        with path.open(encoding=encoding) as file:
+            yield file
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: not UTF-8 text ({error}); save the file as CSV UTF-8") from error
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def read_text(path: Path, encoding: str = "utf-8-sig") -> str:
-    with translate_read_errors(path):
-        size = path.stat().st_size
-        if size > MAX_FILE_BYTES:
-            raise InputError(f"{path}: size={size} bytes exceeds the limit of {MAX_FILE_BYTES}")
-        return normalize_spaces(path.read_text(encoding=encoding))
+def read_lines(path: Path, encoding: str = "utf-8-sig") -> list[str]:
+    with open_text(path, MAX_FILE_BYTES, encoding) as file:
+        return list(map(normalize_spaces, file))
 
 
-def split_rows(
-    path: Path, lines: Iterator[str], delimiter: str, first_line: int
-) -> Iterator[tuple[int, list[str]]]:
-    """Yield (number of the row's first line, cells)."""
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+def split_rows(path: Path, lines: list[str], delimiter: str, first_line: int) -> Iterator[Row]:
+    """Yield the rows from `first_line` on that are not empty."""
+    reader = csv.reader(lines[first_line - 1 :], delimiter=delimiter, skipinitialspace=True, strict=True)
     line_number = first_line
     try:
         for row in reader:
-            yield line_number, row
+            if "".join(row).strip():
+                yield line_number, row
             line_number = first_line + reader.line_num
     except csv.Error as error:
         raise InputError(f"{path}, line {line_number}: invalid quoting or field size ({error})") from error
 
 
 def find_header(
-    path: Path, lines: Iterator[str], required_columns: Sequence[str], advice: str = ""
-) -> tuple[int, str, list[str]]:
-    """Consume `lines` up to the first that names every required column. Return (line, delimiter, cells).
+    path: Path, lines: list[str], required_columns: Sequence[str], advice: str = ""
+) -> tuple[Table, list[str], int]:
+    """Return (a table without rows, each field's name, line) of the first line with every required column.
 
     `required_columns` are regular expressions for normalized names. `advice` describes them in the error.
     """
     closest: tuple[int, int, list[str]] = (0, 0, [])
-    for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE), 1):
+    for line_number, line in enumerate(lines[:MAX_HEADER_LINE], 1):
         for delimiter in sorted(_DELIMITERS, key=line.count, reverse=True):
             row = next(
                 csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), []
@@ -122,12 +122,11 @@ def find_header(
                 break  # a title such as `Name:,Device export`
             match_count = sum(any(re.fullmatch(key, name) for name in names) for key in required_columns)
             if match_count == len(required_columns):
-                for name in names:
-                    if names.count(name) > 1:
-                        raise InputError(
-                            f"{path}, line {line_number}: column {name!r} appears more than once"
-                        )
-                return line_number, delimiter, [cell.strip() for cell in row]
+                for name in (name for name in names if names.count(name) > 1):
+                    raise InputError(f"{path}, line {line_number}: column {name!r} appears more than once")
+                headers = {normalize_name(cell): cell.strip() for cell in row}
+                table = Table(path, delimiter, {}, [], headers, "".join(lines[: line_number - 1]))
+                return table, list(map(normalize_name, row)), line_number
             closest = max(closest, (match_count, len(names), names), key=lambda candidate: candidate[:2])
     raise InputError(
         f"{path}: the first {MAX_HEADER_LINE} lines have no header with the columns "
@@ -137,22 +136,16 @@ def find_header(
 
 def read_table(path: Path, required_columns: Sequence[str], advice: str = "") -> Table:
     """Read the rows below the header that `find_header` finds."""
-    text = read_text(path)
-    lines = io.StringIO(text)
-    header_line, delimiter, headers = find_header(path, lines, required_columns, advice)
-    title = "\n".join(text[: lines.tell()].split("\n")[: header_line - 1])
-    names = [normalize_name(header) for header in headers]
+    lines = read_lines(path)
+    header, names, header_line = find_header(path, lines, required_columns, advice)
     width = max(index for index, name in enumerate(names) if name) + 1
-    key_index = next(index for index, name in enumerate(names) if re.fullmatch(required_columns[0], name))
-    key = headers[key_index]
-    key_spellings = {key, key.lower(), key.upper(), key.title(), names[key_index]}
+    key = header.headers[next(name for name in names if re.fullmatch(required_columns[0], name))]
+    key_spellings = {key, key.lower(), key.upper(), key.title(), normalize_name(key)}
 
     # One flat list, because a list per row makes the garbage collector the bottleneck on large files.
     values: list[str] = []
     line_numbers = []
-    for line_number, row in split_rows(path, lines, delimiter, header_line + 1):
-        if not "".join(row).strip():
-            continue
+    for line_number, row in split_rows(path, lines, header.delimiter, header_line + 1):
         if not key_spellings.isdisjoint(map(str.rstrip, row)):
             if list(map(normalize_name, row[:width])) == names[:width] and not "".join(row[width:]).strip():
                 continue
@@ -164,13 +157,11 @@ def read_table(path: Path, required_columns: Sequence[str], advice: str = "") ->
             if "".join(row[width:]).strip():
                 raise InputError(
                     f"{path}, line {line_number}: {len(row)} fields, but the header has {width}; "
-                    f"quote any value that contains {delimiter!r}"
+                    f"quote any value that contains {header.delimiter!r}"
                 )
             row = (row + [""] * width)[:width]
         values += row
         line_numbers.append(line_number)
     columns = {name: list(map(str.strip, values[index::width])) for index, name in enumerate(names) if name}
     unnamed = frozenset(cell for index in range(width) if not names[index] for cell in values[index::width])
-    return Table(
-        path, delimiter, columns, line_numbers, dict(zip(names, headers, strict=True)), title, unnamed
-    )
+    return replace(header, columns=columns, line_numbers=line_numbers, unnamed_texts=unnamed)

@@ -91,6 +91,9 @@ def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) ->
         tariff = None if calendar.prices is None else [calendar.prices]
         groups = {"weather": calendar.weather, "tariff": tariff, "events": calendar.events}
         contents |= {name: b"".join(a.tobytes() for a in arrays) for name, arrays in groups.items() if arrays}
+        for name, changes in (("tariff", calendar.price_changes), ("events", calendar.event_changes)):
+            if changes is not None:
+                contents[name] += changes.tobytes()
     if nameplates := _encode_nameplates(task):
         contents["environment.simulator.nameplates"] = nameplates
     digests = {name: hashlib.blake2b(data, digest_size=16).hexdigest() for name, data in contents.items()}

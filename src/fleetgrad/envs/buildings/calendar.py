@@ -13,6 +13,7 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import MIN_CALENDAR_DAYS, CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, load_time_zone
 from fleetgrad.envs.buildings.events_file import read_events
+from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.envs.buildings.tariff_file import read_prices
 from fleetgrad.envs.buildings.weather_file import read_weather
 from fleetgrad.estimation.building_model.days import CALENDAR_STREAM, HOURS, Events, Weather
@@ -30,10 +31,14 @@ class Calendar:
     weather: Weather | None
     prices: FloatArray | None
     events: Events | None
+    price_changes: FloatArray | None = None
+    """What the hourly prices omit, from `StepFunction.extract_changes`. Releases before 0.6.0 stored none."""
+    event_changes: FloatArray | None = None
 
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return every value as a named contiguous array, which `safetensors.numpy.save` accepts."""
         arrays: dict[str, Any] = {"day_count": np.array([self.day_count], np.int64), "prices": self.prices}
+        arrays |= {"price_changes": self.price_changes, "event_changes": self.event_changes}
         for group in (self.weather, self.events):
             arrays |= group._asdict() if group else {}
         return {name: np.ascontiguousarray(values) for name, values in arrays.items() if values is not None}
@@ -46,6 +51,8 @@ class Calendar:
             Weather(*(arrays[name] for name in Weather._fields)) if "temperature" in arrays else None,
             arrays.get("prices"),
             Events(*(arrays[name] for name in Events._fields)) if "is_active" in arrays else None,
+            arrays.get("price_changes"),
+            arrays.get("event_changes"),
         )
 
     @property
@@ -86,21 +93,33 @@ def compute_hour_starts(config: CalendarConfig) -> FloatArray:
     return hour_starts
 
 
-def find_hour_indexes(config: CalendarConfig, times: FloatArray) -> tuple[IntArray, IntArray] | None:
-    """Return the (hour, day) indexes of Unix times, or None if one lies outside the calendar."""
-    starts = compute_hour_starts(config)
-    days = np.searchsorted(starts[0], times, side="right") - 1
-    if days.min() < 0 or times.max() >= starts.max() + HOUR_SECONDS:
-        return None
-    # The last hour of a 25-hour day is in no episode, and takes the values of the hour before it.
-    return np.minimum((times - starts[0, days]) // HOUR_SECONDS, len(starts) - 1).astype(np.intp), days
+def resample_calendar(
+    config: CalendarConfig, calendar: Calendar, starts: FloatArray, duration: float
+) -> tuple[FloatArray | None, FloatArray | None]:
+    """Return each interval's mean price, and its fraction within events, if the calendar covers them all."""
+    hour_starts = compute_hour_starts(config)
+    end = datetime.combine(config.last_day + timedelta(days=1), time(), load_time_zone(config.time_zone))
+
+    def compute_means(hourly_values: Any, changes: FloatArray | None) -> FloatArray | None:
+        if hourly_values is None or starts.min() < hour_starts.min() or starts.max() >= end.timestamp():
+            return None
+        return StepFunction.from_hours(hour_starts, hourly_values, changes).compute_means(starts, duration)
+
+    return (
+        compute_means(calendar.prices, calendar.price_changes),
+        compute_means(calendar.events and calendar.events.is_active, calendar.event_changes),
+    )
 
 
 def read_calendar(config: CalendarConfig) -> Calendar:
     hour_starts = compute_hour_starts(config)
+    weather = read_weather(Path(config.weather_file), hour_starts) if config.weather_file else None
+    prices = read_prices(config, hour_starts) if config.tariff_file else None
+    events, event_steps = read_events(config, hour_starts) if config.events_file else (None, None)
     return Calendar(
         hour_starts.shape[1],
-        read_weather(Path(config.weather_file), hour_starts) if config.weather_file else None,
-        read_prices(config, hour_starts) if config.tariff_file else None,
-        read_events(config, hour_starts) if config.events_file else None,
+        weather,
+        prices.compute_means(hour_starts, HOUR_SECONDS) if prices else None,
+        events,
+        *(steps.extract_changes(hour_starts) if steps else None for steps in (prices, event_steps)),
     )

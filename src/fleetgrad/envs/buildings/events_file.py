@@ -11,6 +11,7 @@ from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Schema
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
 from fleetgrad.config.tables import Table, normalize_name
+from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Events
 
@@ -41,8 +42,8 @@ def _drop_cancelled_events(table: Table, column: str) -> Table:
     return table
 
 
-def read_events(config: CalendarConfig, hour_starts: FloatArray) -> Events:
-    """Mark each hour that an event overlaps. An event without an announcement is known at midnight."""
+def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events, StepFunction]:
+    """Return the hours that an event overlaps, and a function of Unix time that is 1 during events."""
     file_format = config.events_format
     table, roles = _SCHEMA.read_rows(Path(config.events_file), file_format)
     row_count = len(table.line_numbers)
@@ -64,7 +65,7 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> Events:
             config.last_day,
             table.columns[roles["start"]][int(late_indexes[0])],
         )
-    announcements = np.full(len(starts), -np.inf)
+    announcements = np.full(len(starts), -np.inf)  # an event without one is known at midnight
     if "announced" in roles:
         rows = [index for index, text in enumerate(table.columns[roles["announced"]]) if text]
         announced_times = TimeColumns(table.select_rows(rows), roles, config.time_zone, file_format)
@@ -81,6 +82,7 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> Events:
         hours = np.where(is_covered.any(axis=0), (announcements[index] - hour_starts[0]) / HOUR_SECONDS, 0)
         announcement_hour = np.maximum(announcement_hour, hours)
     # A day has one announcement: the last of its events', but no later than its first event hour.
-    return Events(
-        is_active, np.minimum(announcement_hour, np.where(is_active, HOURS, HOUR_COUNT).min(axis=0))
-    )
+    announcement_hour = np.minimum(announcement_hour, np.where(is_active, HOURS, HOUR_COUNT).min(axis=0))
+    edges = np.unique(np.maximum([-np.inf, *starts[is_used], *ends[is_used]], hour_starts.min()))
+    started, ended = (np.searchsorted(np.sort(times[is_used]), edges, "right") for times in (starts, ends))
+    return Events(is_active, announcement_hour), StepFunction(edges, 1.0 * (started > ended))

@@ -12,6 +12,7 @@ from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS, TimeColumns, load_time_zone
 from fleetgrad.config.tables import Table
 from fleetgrad.config.units import PRICE_UNITS, create_suffix_pattern, read_unit_factors
+from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.errors import InputError
 
 _SCHEMA = Schema(
@@ -66,12 +67,12 @@ class _Tariff:
         prices: FloatArray = np.array(table.parse_numbers(column)) * factors
         return prices
 
-    def _average_prices(
-        self, table: Table, starts: FloatArray, ends: FloatArray, hour_starts: FloatArray
-    ) -> FloatArray:
-        """Return each hour's mean of the rows, which are sorted by start and must cover the hours once."""
+    def _create_steps(
+        self, table: Table, starts: FloatArray, ends: FloatArray, hours: FloatArray
+    ) -> StepFunction:
+        """The rows are sorted by start, and must cover each of the hours once."""
         prices, column = self._parse_prices(table), self.times.column
-        if starts[0] > hour_starts.min():
+        if starts[0] > hours.min():
             problem = "the tariff begins after midnight of first_day" if self.times.is_dated else ""
             raise table.create_error(
                 0, column, problem or "no row has a price for the time before this start"
@@ -80,28 +81,21 @@ class _Tariff:
         for index in np.flatnonzero((starts[1:] < covered_until[:-1]) & (np.diff(prices) != 0)).tolist():
             problem = f"line {table.line_numbers[index]} has another price for it"
             raise table.create_error(index + 1, column, problem)
-        edges = np.append(starts, hour_starts.max() + HOUR_SECONDS)
-        for index in np.flatnonzero(edges[1:] > covered_until).tolist():
+        for index in np.flatnonzero(
+            np.append(starts[1:], hours.max() + HOUR_SECONDS) > covered_until
+        ).tolist():
             problem = "no row has a price for the time after this row's end"
             raise table.create_error(index, self._roles.get("end", column), problem)
-        edges[0] = hour_starts.min()
-        integral = np.append(0, np.cumsum(prices * np.diff(edges := np.maximum(edges, edges[0]))))
-        before, after = np.interp([hour_starts, hour_starts + HOUR_SECONDS], edges, integral)
-        # Rounding removes the cancellation error, so that equal prices compare equal.
-        hourly_prices: FloatArray = np.round((after - before) / HOUR_SECONDS, 9)
-        return hourly_prices
+        return StepFunction(np.maximum(starts, hours.min()), prices)
 
-    def compute_weekly_prices(self, hour_starts: FloatArray) -> FloatArray:
+    def compute_weekly_prices(self, hour_starts: FloatArray) -> StepFunction:
         """Match by the wall clock, in seconds from Monday, so that daylight saving needs no special case."""
         zone = load_time_zone(self._config.time_zone)
-        noons = [
-            datetime.fromtimestamp(seconds, zone).replace(tzinfo=None) for seconds in hour_starts[12].tolist()
-        ]
+        noons = [datetime.fromtimestamp(t, zone).replace(tzinfo=None) for t in hour_starts[12].tolist()]
         file_zone = self.times.get_time_zone(self.times.column, noons)
-        clocks = [datetime.fromtimestamp(seconds, file_zone) for seconds in hour_starts.ravel().tolist()]
-        hours = np.array(
-            [t.weekday() * DAY_SECONDS + t.hour * HOUR_SECONDS + t.minute * 60.0 for t in clocks]
-        )
+        times = np.union1d(hour_starts, hour_starts[-1, :-1] + HOUR_SECONDS)  # a day can have 25 hours
+        clocks = [datetime.fromtimestamp(seconds, file_zone) for seconds in times.tolist()]
+        hours = np.array([(t.weekday() * 24 + t.hour) * HOUR_SECONDS + t.minute * 60.0 for t in clocks])
         applies = _parse_weekdays(self._table, self._roles)
         for day in np.flatnonzero(~applies.any(axis=1)).tolist():
             raise InputError(f"{self._table.path}: no row has {self._roles['weekday']}={_WEEKDAYS[day]}")
@@ -112,8 +106,11 @@ class _Tariff:
         starts = daily_starts[rows] + offsets
         ends = _find_next_starts(starts) if daily_ends is None else daily_ends[rows] + offsets
         order = _sort_used_rows(starts, _overlaps_hours(starts, ends, hours))
-        table = self._table.select_rows(rows[order])
-        return self._average_prices(table, starts[order], ends[order], hours.reshape(hour_starts.shape))
+        week = self._create_steps(self._table.select_rows(rows[order]), starts[order], ends[order], hours)
+        seconds = np.union1d(0, (week.starts - hours[0]) % HOUR_SECONDS)
+        return StepFunction(
+            np.add.outer(times, seconds).ravel(), week.get_values(hours[:, None] + seconds).ravel()
+        )
 
     def _refuse_missing_rows(self, table: Table, starts: FloatArray, ends: FloatArray, limit: float) -> None:
         """Without an end column, tell a series with missing rows from a list of price changes."""
@@ -131,7 +128,7 @@ class _Tariff:
             )
             raise table.create_error(index, self.times.column, problem)
 
-    def compute_dated_prices(self, hour_starts: FloatArray) -> FloatArray:
+    def compute_dated_prices(self, hour_starts: FloatArray) -> StepFunction:
         """Only the rows that affect an hour of the calendar need a valid price and an exact start."""
         intervals, column = self.times.parse_intervals(), self.times.column
         # Exports list the hour that daylight saving skips, without a price.
@@ -152,7 +149,7 @@ class _Tariff:
         is_long = np.minimum(ends, hour_starts.max()) - starts > DAY_SECONDS + HOUR_SECONDS
         for index in np.flatnonzero(is_restricted & is_long).tolist():
             raise table.create_error(index, self._roles["weekday"], "weekdays need starts without a date")
-        return self._average_prices(table, starts, ends, hour_starts)
+        return self._create_steps(table, starts, ends, hour_starts)
 
 
 def _find_next_starts(starts: FloatArray) -> FloatArray:
@@ -169,9 +166,8 @@ def _sort_used_rows(starts: FloatArray, is_used: BoolArray) -> list[int]:
     return [index for index in np.argsort(starts, kind="stable").tolist() if is_used[index]]
 
 
-def read_prices(config: CalendarConfig, hour_starts: FloatArray) -> FloatArray:
-    """Return each hour's time-weighted mean price per kWh. A price without an end holds until the next."""
+def read_prices(config: CalendarConfig, hour_starts: FloatArray) -> StepFunction:
+    """Return the price per kWh by Unix time. A price without an end holds until the next."""
     tariff = _Tariff(config)
-    return (tariff.compute_dated_prices if tariff.times.is_dated else tariff.compute_weekly_prices)(
-        hour_starts
-    )
+    compute_prices = tariff.compute_dated_prices if tariff.times.is_dated else tariff.compute_weekly_prices
+    return compute_prices(hour_starts)

@@ -1,8 +1,7 @@
 """Reading EnergyPlus weather (EPW): eight header lines, then comma-separated records in standard time."""
 
-import io
+import csv
 from datetime import datetime, timedelta, timezone
-from itertools import islice
 from pathlib import Path
 from statistics import fmean
 
@@ -10,7 +9,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.intervals import HOUR_SECONDS
-from fleetgrad.config.tables import read_text, split_rows
+from fleetgrad.config.tables import Row, read_lines, split_rows
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import Weather
 
@@ -19,38 +18,42 @@ _HEADER_LINE_COUNT = 8
 _FIELDS = {"temp_air": (6, -70, 70), "ghi": (13, 0, 2000)}
 _MIN_FIELD_COUNT = 15  # one more than are read, so that a truncated value is noticed
 
-_Record = tuple[int, list[str]]
-"""(line number, fields)."""
+
+def _find_time_zone(location: list[str]) -> float:
+    """Return the ninth field. The fields before it reveal a comma in a name, which would shift them."""
+    latitude, longitude, hours = map(float, location[6:9])
+    if not (abs(latitude) <= 90 and abs(longitude) <= 360 and -12 <= hours <= 14 and hours % 0.25 == 0):
+        raise ValueError(location)
+    return hours
 
 
 class _WeatherFile:
     def __init__(self, path: Path) -> None:
         self._path = path
-        lines = io.StringIO(read_text(path, "latin-1"))
-        header = [line.rstrip(", \n").split(",") for line in islice(lines, _HEADER_LINE_COUNT)]
+        lines = read_lines(path, "latin-1")
         try:
-            if "LOCATION" not in header[0][0].upper() or "DATA PERIODS" not in header[7][0].upper():
+            location, periods = (next(csv.reader([lines[index][:1000].upper()])) for index in (0, 7))
+            if "LOCATION" not in location[0] or "DATA PERIODS" not in periods[0]:
                 raise ValueError("other header lines")
-            self._standard_time = timezone(timedelta(hours=float(header[0][-2])))
-            self._records_per_hour = int(header[7][2])
+            self._standard_time = timezone(timedelta(hours=_find_time_zone(location)))
+            self._records_per_hour = int(periods[2])
         except (IndexError, ValueError, OverflowError) as error:
             raise InputError(
-                f"{path}: cannot read it as EPW weather: {'' if header else 'the file is empty; '}expected "
-                "LOCATION with a time zone on line 1, and DATA PERIODS with the records per hour on line 8"
+                f"{path}: cannot read it as EPW weather: {'' if lines else 'the file is empty; '}expected "
+                "LOCATION on line 1, with the time zone in field 9, and DATA PERIODS on line 8"
             ) from error
-        self._records: dict[tuple[int, int, int], dict[int, list[_Record]]] = {}
+        self._records: dict[tuple[int, int, int], dict[int, list[Row]]] = {}
         for line_number, fields in split_rows(path, lines, ",", _HEADER_LINE_COUNT + 1):
-            if "".join(fields).strip():
-                try:
-                    if len(fields) < _MIN_FIELD_COUNT:
-                        raise ValueError(f"{len(fields)} fields; expected at least {_MIN_FIELD_COUNT}")
-                    year, month, day, hour = map(int, fields[:4])
-                except ValueError as error:
-                    raise InputError(f"{path}, line {line_number}: not an EPW record ({error})") from error
-                years = self._records.setdefault((month, day, hour), {})
-                years.setdefault(year, []).append((line_number, fields))
+            try:
+                if len(fields) < _MIN_FIELD_COUNT:
+                    raise ValueError(f"{len(fields)} fields; expected at least {_MIN_FIELD_COUNT}")
+                year, month, day, hour = map(int, fields[:4])
+            except ValueError as error:
+                raise InputError(f"{path}, line {line_number}: not an EPW record ({error})") from error
+            years = self._records.setdefault((month, day, hour), {})
+            years.setdefault(year, []).append((line_number, fields))
 
-    def _find_records(self, moment: datetime, is_required: bool) -> list[_Record]:
+    def _find_records(self, moment: datetime, is_required: bool) -> list[Row]:
         """The year matters only if the file has the hour in several, since a typical year mixes years."""
         key = (moment.month, moment.day, moment.hour + 1)
         if key not in self._records and key[:2] == (2, 29):
@@ -68,7 +71,7 @@ class _WeatherFile:
             )
         return records
 
-    def _parse_field(self, record: _Record, name: str) -> float:
+    def _parse_field(self, record: Row, name: str) -> float:
         (line_number, fields), (index, low, high) = record, _FIELDS[name]
         try:
             if not low <= (value := float(fields[index])) <= high:

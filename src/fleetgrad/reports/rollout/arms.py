@@ -46,6 +46,8 @@ class Experiment:
     meter_indexes: IntArray
     is_acting: BoolArray
     fractions: FloatArray
+    absent_arms: Sequence[ArmAssignment] = ()
+    """Of the devices that had a random arm for the whole period, but are not among the meters."""
 
 
 def _find_current_arm(changes: Sequence[ArmAssignment], end: float) -> ArmAssignment | None:
@@ -58,10 +60,17 @@ def _find_current_arm(changes: Sequence[ArmAssignment], end: float) -> ArmAssign
     return current
 
 
+def _is_random_since(arm: ArmAssignment, start: float) -> bool:
+    return 0 < arm.fraction < 1 and arm.unix_time + _SETTLING_SECONDS <= start
+
+
 def find_experiment(history: ArmHistory, names: list[str], first_time: float, end: float) -> Experiment:
     """Return the latest stage of the rollout between `first_time` and `end` that has a control group."""
     if history.keys().isdisjoint(names):
-        raise InputError(f"no meter has the name of an enrolled device; the first meter is {names[0]!r}")
+        raise InputError(
+            f"no meter has the name of an enrolled device; the first meter is {names[0]!r}. "
+            "Pass --meter-names, a CSV file with the columns name and meter"
+        )
     while end > first_time:
         arms = {
             i: arm for i, name in enumerate(names) if (arm := _find_current_arm(history.get(name, ()), end))
@@ -71,10 +80,9 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
         assigned_time = float(np.quantile(times, _ASSIGNED_FRACTION if randomized else 1, method="lower"))
         start = max(assigned_time + _SETTLING_SECONDS, first_time)
         if randomized and end - start >= _MIN_PERIOD_HOURS * HOUR_SECONDS:
-            selected = {
-                index: arm for index, arm in randomized.items() if arm.unix_time + _SETTLING_SECONDS <= start
-            }
+            selected = {index: arm for index, arm in arms.items() if _is_random_since(arm, start)}
             changes = (change for index in selected for change in history[names[index]])
+            absent_arms = (_find_current_arm(history[name], end) for name in history.keys() - names)
             return Experiment(
                 start,
                 end,
@@ -82,6 +90,7 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
                 np.array(list(selected)),
                 np.array([arm.may_act for arm in selected.values()]),
                 np.array([arm.fraction for arm in selected.values()]),
+                [arm for arm in absent_arms if arm and _is_random_since(arm, start)],
             )
         stage_times = (change.unix_time for index in arms for change in history[names[index]][1:])
         end = assigned_time if randomized else max((t for t in stage_times if t < end), default=first_time)

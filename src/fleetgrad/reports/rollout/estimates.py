@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.special import stdtrit
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.reports.statistics import Estimate
 
 _UPPER_PROBABILITY = 0.975
@@ -21,6 +21,7 @@ _RESAMPLE_COUNT = 400
 class ArmMeans:
     values: FloatArray
     """Shape (columns,)."""
+    meter_counts: IntArray
     influences: FloatArray
     """Each meter's leave-one-out contribution to the error (HC3), with shape (meters, columns)."""
 
@@ -32,8 +33,8 @@ class ArmMeans:
         """Return the half-widths. A variance that a few meters dominate has few degrees of freedom."""
         squares = np.square(self.influences, dtype=np.float64)
         variances = squares.sum(axis=0)
-        spreads = np.einsum("ij,ij->j", squares, squares) - variances**2 / len(squares)
-        degrees = np.clip(2 * variances**2 / np.maximum(spreads, 1e-100), 2, len(squares) - 2)
+        spreads = np.einsum("ij,ij->j", squares, squares) - variances**2 / self.meter_counts
+        degrees = np.clip(2 * variances**2 / np.maximum(spreads, 1e-100), 2, self.meter_counts - 2)
         margins: FloatArray = stdtrit(degrees, _UPPER_PROBABILITY) * np.sqrt(variances)
         return margins
 
@@ -49,7 +50,9 @@ class ArmMeans:
         """
         errors = self.compute_standard_errors()
         is_candidate = self.values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= self.values.max()
-        candidates = ArmMeans(self.values[is_candidate], self.influences[:, is_candidate])
+        candidates = ArmMeans(
+            self.values[is_candidate], self.meter_counts[is_candidate], self.influences[:, is_candidate]
+        )
         multipliers = np.random.default_rng(0).standard_normal((_RESAMPLE_COUNT, len(self.influences)))
         noise = multipliers @ candidates.influences
         values, margins = candidates.values, candidates.compute_margins()
@@ -61,24 +64,40 @@ class ArmMeans:
         return Estimate(float(np.clip(value, low, high)), low, high)
 
 
+def _sum_products(first: FloatArray, second: FloatArray) -> FloatArray:
+    sums: FloatArray = np.ones(len(first), first.dtype) @ (first * second)  # rounds less than `sum(axis=0)`
+    return sums
+
+
 def estimate_arm_means(outcomes: FloatArray, covariates: FloatArray, weights: FloatArray) -> ArmMeans:
-    """Fit each column by weighted least squares, and predict at covariate 0.
+    """Fit each column by weighted least squares, and predict at covariate 0. A NaN outcome has no weight.
 
     `outcomes` and `covariates` have shape (meters, columns), and the covariates of both arms together
     have mean 0. `weights` are the inverse probabilities of the meters' assignment to this arm.
     """
-    shares = (weights / weights.sum()).astype(outcomes.dtype)
-    outcome_means, covariate_means = shares @ outcomes, shares @ covariates
+    is_present = ~np.isnan(outcomes)
+    shares, residuals = (
+        weights.astype(outcomes.dtype)[:, None] * is_present,
+        np.where(is_present, outcomes, 0),
+    )
+    shares /= shares.sum(axis=0, dtype=np.float64).astype(outcomes.dtype)
+    outcome_means, covariate_means = _sum_products(shares, residuals), _sum_products(shares, covariates)
     deviations = covariates - covariate_means
-    variances = shares @ deviations**2
+    variances = _sum_products(shares, deviations**2)
     # A covariate that is constant within the arm predicts nothing.
     scaled = deviations / np.where(variances > 1e-8 * covariate_means**2 + 1e-20, variances, np.inf)
-    residuals = outcomes - outcome_means
-    slopes = shares @ (scaled * residuals)
+    residuals -= outcome_means
+    slopes = _sum_products(shares, scaled * residuals)
     residuals -= slopes * deviations
-    leverages = np.minimum(shares[:, None] * (1 + scaled * deviations), 0.99)
-    influences = shares[:, None] * (1 - scaled * covariate_means) * residuals / (1 - leverages)
-    return ArmMeans(outcome_means - slopes * covariate_means, influences)
+    leverages = np.minimum(shares * (1 + scaled * deviations), 0.99)
+    influences = shares * (1 - scaled * covariate_means) * residuals / (1 - leverages)
+    return ArmMeans(outcome_means - slopes * covariate_means, is_present.sum(axis=0), influences)
+
+
+def widen_estimate(estimate: Estimate, margins: FloatArray) -> Estimate:
+    """Give `estimate` at least the (lower, upper) `margins`, and those of its rounding error."""
+    value, (below, above) = estimate.value, np.maximum(margins, 1e-5 * abs(estimate.value)).tolist()
+    return Estimate(value, min(estimate.low, value - below), max(estimate.high, value + above))
 
 
 def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:

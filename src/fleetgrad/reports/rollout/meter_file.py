@@ -1,155 +1,153 @@
 """Reading a utility's interval meter export, which has one row per meter and interval.
 
-Arrow splits the file into dictionary-encoded columns. The strict cell readers then see each distinct text
-once, so that tens of millions of rows cost no Python call per row.
+Polars splits the file and converts the readings. The strict cell readers then see only the first of the rows
+that are alike, so that tens of millions of rows cost no Python call per row.
 """
 
 import re
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import replace
+from functools import reduce
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import pyarrow as pa
-from pyarrow import csv
+import polars as pl
+from numpy.typing import NDArray
 
-from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.config.columns import TIME_PATTERNS, Roles, Schema, find_value
-from fleetgrad.config.environment import FileFormat
-from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
+from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.config.columns import TIME_PATTERNS, find_value
+from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
 from fleetgrad.config.tables import (
+    MAX_HEADER_LINE,
     Table,
     find_header,
     normalize_name,
     normalize_spaces,
-    translate_read_errors,
+    open_text,
 )
-from fleetgrad.config.units import KWH_PER_UNIT, Units, create_suffix_pattern, read_unit_factors
+from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.meter_format import (
+    METER_SCHEMA,
+    MeterFormat,
+    complete_format,
+    create_energy_units,
+)
+from fleetgrad.reports.rollout.readings import MeterReadings, screen_readings
 
 MAX_FILE_BYTES = 16 * 2**30
 MAX_READING_COUNT = 2**29
 """Meters times intervals."""
-_MAX_READING_KWH = 1e6
-_MISSING_PATTERN = re.compile("|-|#?n/?a|nan|null", re.IGNORECASE)
+_GROUPED_PATTERN = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
+_ACCOUNT_LABEL = "Account Number"
+"""A Green Button file names its meter in a title row with this label."""
+
+_Expander = Callable[[NDArray[Any]], NDArray[Any]]
+"""Turns one value per distinct row into one per row."""
 
 
-def _create_units(interval_hours: float) -> Units:
-    """A reading is an energy, or the interval's mean power."""
-    energies = {word: ("energy", factor) for word, factor in KWH_PER_UNIT.items()}
-    return energies | {
-        word[:-1]: ("energy", factor * interval_hours) for word, factor in KWH_PER_UNIT.items()
-    }
+def _convert_numbers(rows: pl.LazyFrame, name: str) -> pl.LazyFrame:
+    """Read any mark as a decimal point. The true values of one spelling differ from that by one factor."""
+    text, value = pl.col(name), pl.col(f"#{name}")
+    plain_value = text.str.replace(",", ".", literal=True).cast(pl.Float32, strict=False)
+    traits = (
+        text.str.contains(",", literal=True),
+        text.str.contains(_GROUPED_PATTERN),
+        value == value.floor(),
+    )
+    spelling = pl.sum_horizontal(trait.cast(pl.UInt8) * 2**index for index, trait in enumerate(traits))
+    other_text = pl.when(value.is_finite()).then(None).otherwise(text).cast(pl.Categorical)
+    return rows.with_columns(plain_value.alias(f"#{name}")).with_columns(
+        pl.when(value.is_finite()).then(value).otherwise(1),
+        (other_text.to_physical() + 2 ** len(traits)).fill_null(spelling).alias(f"#{name} spelling"),
+    )
 
 
-_SCHEMA = Schema(
-    TIME_PATTERNS
-    | {
-        "meter": "name|(meter|device)(_name|_id)?",
-        "energy": "(energy|usage|consumption|power|demand|value|[km]?wh?)"
-        + create_suffix_pattern(_create_units(1)),
-        "unit": "units?|uom",
-    },
-    (("meter",), ("start", "end"), ("energy",)),
-    "the --format file",
-)
+class _MeterFile:
+    """The selected rows that have a reading. The names of the frame's derived columns start with `#`."""
 
-
-class MeterFormat(FileFormat, frozen=True):
-    unit: str = ""
-    """Wh, kWh or MWh per interval, or the mean power in W, kW or MW, if the file does not state it."""
-
-
-@dataclass(frozen=True)
-class MeterReadings:
-    names: list[str]
-    starts: FloatArray
-    """The Unix time of each interval, ascending."""
-    interval_seconds: float
-    energy_kwh: FloatArray
-    """Shape (meters, intervals). NaN marks a missing reading."""
-
-
-class _EncodedFile:
-    """Each column as its distinct texts, and each row's index into them."""
-
-    def __init__(self, path: Path, file_format: FileFormat) -> None:
-        self._path = path
-        with translate_read_errors(path), path.open(encoding="utf-8-sig") as lines:
-            if (size := path.stat().st_size) > MAX_FILE_BYTES:
-                raise InputError(f"{path}: size={size} bytes exceeds the limit of {MAX_FILE_BYTES}")
-            header_line, self._delimiter, headers = find_header(
-                path, lines, *_SCHEMA.describe_header(file_format)
-            )
-        self._headers = {normalize_name(header): header for header in headers}
-        table = self._split_columns(header_line, len(headers))
-        self.texts: dict[str, list[str]] = {}
-        self._codes: dict[str, IntArray] = {}
-        for name, column in zip(map(normalize_name, headers), table.columns, strict=True):
-            if name:
-                encoded = column.combine_chunks()
-                self.texts[name] = [normalize_spaces(text).strip() for text in encoded.dictionary.to_pylist()]
-                self._codes[name] = encoded.indices.to_numpy()
-        self.line_numbers = np.arange(header_line + 1, header_line + 1 + table.num_rows, dtype=np.int32)
-        self._select_rows(file_format)
-
-    def _split_columns(self, header_line: int, column_count: int) -> Any:
-        names = [str(index) for index in range(column_count)]
+    def __init__(self, path: Path, user_format: MeterFormat) -> None:
+        with open_text(path, MAX_FILE_BYTES) as file:
+            lines, line_end = list(islice(file, MAX_HEADER_LINE)), "\r" if file.newlines == "\r" else "\n"
+        self.format = complete_format(user_format, lines)
+        self._header, names, line_count = find_header(path, lines, *METER_SCHEMA.describe_header(self.format))
+        self.roles = METER_SCHEMA.assign_roles(path, names, self.format)
+        rows = pl.scan_csv(
+            path.absolute(),
+            glob=False,
+            has_header=False,
+            skip_lines=line_count,
+            separator=self._header.delimiter,
+            eol_char=line_end,
+            schema={name or f"#{index}": pl.String for index, name in enumerate([*names, "#extra"])},
+            missing_columns="insert",
+            extra_columns="ignore",
+        )
         try:
-            return csv.read_csv(
-                self._path,
-                csv.ReadOptions(skip_rows=header_line, column_names=names, block_size=2**24),
-                csv.ParseOptions(
-                    delimiter=self._delimiter,
-                    ignore_empty_lines=False,  # keeps the line numbers
-                    invalid_row_handler=lambda row: (
-                        "error" if row.text.strip(" " + self._delimiter) else "skip"
-                    ),
-                ),
-                csv.ConvertOptions(column_types=dict.fromkeys(names, pa.dictionary(pa.int32(), pa.string()))),
-            )
-        except pa.ArrowException as error:
-            raise InputError(
-                f"{self._path}: cannot read the rows below line {header_line}: {error}"
-            ) from error
+            self.frame = self._collect_rows(self._add_accounts(rows).with_row_index("#line", line_count + 1))
+        except pl.exceptions.PolarsError as error:
+            cause = str(error).splitlines()[0][:200]
+            raise InputError(f"{path}: expected UTF-8, and quotes around whole values ({cause})") from error
+        if self.frame.is_empty():
+            raise InputError(f"{path}: no rows below the header have a reading")
+        for line_number in self.frame["#line"].filter(self.frame["#extra"]).head(1):
+            raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
+        for header, value in self.format.select.items():
+            table, expand = self.find_distinct_rows([name := normalize_name(header)])
+            indexes = find_value(path, header, table.columns[name], value)
+            self.frame = self.frame.filter(expand(np.isin(range(len(table.line_numbers)), indexes)))
+        unread = METER_SCHEMA.list_unread_columns(names, self.roles, self.format)
+        texts = {name: self.find_distinct_rows([name])[0].columns[name] for name in unread}
+        METER_SCHEMA.refuse_significant_columns(path, texts, self.format)
 
-    def _select_rows(self, file_format: FileFormat) -> None:
-        """Drop empty rows, repeated headers and the rows that `select` excludes."""
-        is_kept = np.zeros(len(self.line_numbers), np.bool_)
-        for name, texts in self.texts.items():
-            if not is_kept.all():
-                is_kept |= np.array([text not in ("", self._headers[name]) for text in texts])[
-                    self._codes[name]
-                ]
-        for header, value in file_format.select.items():
-            name = normalize_name(header)
-            is_kept &= np.isin(self._codes[name], find_value(self._path, header, self.texts[name], value))
-        if not is_kept.any():
-            raise InputError(f"{self._path}: no rows below the header")
-        if not is_kept.all():
-            self.line_numbers = self.line_numbers[is_kept]
-            for name, texts in self.texts.items():
-                encoded = pa.array(self._codes[name][is_kept]).dictionary_encode()
-                self._codes[name] = encoded.indices.to_numpy()
-                self.texts[name] = [texts[code] for code in encoded.dictionary.to_pylist()]
+    def _add_accounts(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        """Without a meter column, each row belongs to the last account that a title row above it names."""
+        if "meter" in self.roles:
+            return rows
+        if not (first := re.search(rf"(?m)^\W*{_ACCOUNT_LABEL}\W+([\w-]+)", self._header.title)):
+            raise InputError(f"{self._header.path}: no meter column; set `columns` in the --format file")
+        self.roles["meter"] = "meter"
+        accounts = pl.when(pl.nth(0).str.contains(_ACCOUNT_LABEL)).then(pl.nth(1)).str.extract(r"([\w-]+)")
+        return rows.with_columns(meter=accounts.forward_fill().fill_null(first[1]))
 
-    def find_distinct_rows(self, roles: Roles, *selected_roles: str) -> tuple[Table, IntArray]:
-        """Return the distinct combinations of some columns, and each row's index into them."""
-        names = [roles[role] for role in selected_roles if role in roles]
-        codes = self._codes[names[0]]
-        for name in names[1:]:
-            if len(self.texts[name]) > 1:
-                pairs = codes.astype(np.int64) * len(self.texts[name]) + self._codes[name]
-                codes = pa.array(pairs).dictionary_encode().indices.to_numpy()
-        # Arrow numbers the values in order of their first appearance.
-        running_maximum = np.maximum.accumulate(codes)
-        rows = np.searchsorted(running_maximum, np.arange(running_maximum[-1] + 1, dtype=codes.dtype))
-        columns = {
-            name: [self.texts[name][code] for code in self._codes[name][rows].tolist()] for name in names
-        }
-        return Table(
-            self._path, self._delimiter, columns, self.line_numbers[rows].tolist(), self._headers
-        ), codes
+    def _collect_rows(self, rows: pl.LazyFrame) -> pl.DataFrame:
+        """Empty rows, title rows and repeated headers have no reading."""
+        numbers = [self.roles[role] for role in ("energy", "export") if role in self.roles]
+        missing = f"(?i)^(|-|#?n/?a|nan|null|{pl.escape_regex(self._header.headers[numbers[0]])})$"
+        rows = rows.with_columns(
+            pl.col(numbers).str.strip_chars(),
+            pl.col("#extra").str.contains(r"\S"),
+            pl.exclude(*numbers, "#extra", "#line").fill_null("").cast(pl.Categorical),
+        ).filter(~pl.col(numbers[0]).str.contains(missing))
+        rows = rows.with_columns(pl.col(numbers[1:]).fill_null("0"))
+        return reduce(_convert_numbers, numbers, rows).collect(engine="streaming")
+
+    def find_distinct_rows(self, names: list[str], *keys: str) -> tuple[Table, _Expander]:
+        """Return the columns `names` of the first row with each value of `keys`, or else of `names`."""
+        key, *others = (pl.col(name).to_physical() for name in keys or names)
+        codes = self.frame.select(pl.col("#line").first().over(key, *others) if others else key).to_series()
+        rows = self.frame[indexes := codes.arg_unique()]
+        columns = {name: [normalize_spaces(text or "").strip() for text in rows[name]] for name in names}
+
+        def expand(values: NDArray[Any]) -> NDArray[Any]:
+            values_by_code = np.zeros(max(codes[indexes]) + 1, values.dtype)
+            values_by_code[codes[indexes]] = values
+            return pl.Series(values_by_code).gather(codes).to_numpy()
+
+        return replace(self._header, columns=columns, line_numbers=rows["#line"].to_list()), expand
+
+    def parse_energies(self, role: str, interval_seconds: float) -> tuple[FloatArray, BoolArray]:
+        """Return each row's net import in kWh, and whether the row is of the export channel."""
+        name, *unit_names = (self.roles[key] for key in (role, "unit", "direction") if key in self.roles)
+        table, expand = self.find_distinct_rows([name, *unit_names], f"#{name} spelling", *unit_names)
+        units, setting = create_energy_units(interval_seconds / HOUR_SECONDS), ("unit", self.format.unit)
+        factors = read_unit_factors(table, name, unit_names, units, setting, is_energy_required=True)
+        values = self.frame[f"#{name}"].to_numpy()
+        examples = values[self.frame["#line"].search_sorted(pl.Series(table.line_numbers, dtype=pl.UInt32))]
+        ratios = np.divide(table.parse_numbers(name), examples, np.ones_like(examples), where=examples != 0)
+        return values * expand(ratios * factors.astype(np.float32)), expand(factors < 0)
 
 
 def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
@@ -158,88 +156,46 @@ def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
     is_exact = ~(intervals.is_skipped | intervals.is_repeated)
     starts = intervals.starts[is_exact]
     durations = np.diff(np.unique(starts)) if intervals.ends is None else intervals.ends[is_exact] - starts
-    duration = float(durations.min(initial=np.inf))
-    if HOUR_SECONDS % duration:
+    if HOUR_SECONDS % (duration := find_mode(durations)):
         raise InputError(
             f"{table.path}: the intervals last {duration:g} s; expected an hour or a divisor of it"
         )
-    is_irregular = (starts - starts[0]) % duration != 0
+    is_irregular = starts % duration != find_mode(starts % duration)
     is_irregular |= intervals.ends is not None and durations != duration
     for index in np.flatnonzero(is_exact)[is_irregular].tolist():
         raise table.create_error(index, times.column, f"expected intervals of {duration:g} s for every meter")
     return np.where(is_exact, intervals.starts, np.nan), duration
 
 
-def _parse_energies(table: Table, roles: Roles, unit: str, interval_seconds: float) -> FloatArray:
-    column = roles["energy"]
-    rows = [index for index, text in enumerate(table.columns[column]) if not _MISSING_PATTERN.fullmatch(text)]
-    present = table.select_rows(rows)
-    unit_columns, units = (
-        [roles["unit"]] if "unit" in roles else [],
-        _create_units(interval_seconds / HOUR_SECONDS),
-    )
-    factors = read_unit_factors(present, column, unit_columns, units, ("unit", unit), is_energy_required=True)
-    energies = np.full(len(table.line_numbers), np.nan)
-    energies[rows] = np.array(present.parse_numbers(column)) * factors
-    for index in np.flatnonzero(np.abs(energies) > _MAX_READING_KWH).tolist():
-        raise table.create_error(index, column, f"expected at most {_MAX_READING_KWH:g} kWh per interval")
-    return energies.astype(np.float32)
-
-
-def _refuse_other_series(path: Path, readings: MeterReadings) -> None:
-    """Refuse cumulative registers, and meters with longer intervals. Either would scale a meter's energy."""
-    later, earlier = readings.energy_kwh[:, 1:], readings.energy_kwh[:, :-1]
-    is_present = ~np.isnan(readings.energy_kwh)
-    is_adjacent = np.diff(readings.starts) == readings.interval_seconds
-    has_neighbours = (is_present[:, 1:] & is_present[:, :-1] & is_adjacent).any(axis=1)
-    for is_refused, problem in (
-        (
-            ((later > earlier).sum(axis=1) >= 20) & ~(later < earlier).any(axis=1),
-            "only rise, like a register",
-        ),
-        ((is_present.sum(axis=1) >= 20) & ~has_neighbours, "have longer intervals than other meters"),
-    ):
-        for index in np.flatnonzero(is_refused).tolist():
-            raise InputError(
-                f"{path}: the readings of meter={readings.names[index]!r} {problem}; "
-                f"expected the energy of each interval of {readings.interval_seconds:g} s"
-            )
-
-
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
     """The hour that daylight saving repeats is left out, unless its times have UTC offsets."""
-    file = _EncodedFile(path, file_format)
-    roles = _SCHEMA.assign_roles(path, file.texts, file_format)
-    _SCHEMA.refuse_unread_columns(path, file.texts, roles, file_format)
-    time_table, time_codes = file.find_distinct_rows(roles, *TIME_PATTERNS)
-    row_starts, interval_seconds = _parse_starts(
-        time_table, TimeColumns(time_table, roles, time_zone, file_format)
-    )
+    file = _MeterFile(path, file_format)
+    roles = file.roles
+    table, expand_times = file.find_distinct_rows([roles[role] for role in TIME_PATTERNS if role in roles])
+    row_starts, interval_seconds = _parse_starts(table, TimeColumns(table, roles, time_zone, file.format))
     starts, interval_indexes = np.unique(row_starts, return_inverse=True)  # NaN is last
-    meter_table, meter_codes = file.find_distinct_rows(roles, "meter")
-    names, meter_indexes = np.unique(
-        np.array(meter_table.columns[roles["meter"]], object), return_inverse=True
-    )
-    if len(names) * len(starts) > MAX_READING_COUNT:
-        raise InputError(
-            f"{path}: {len(names)} meters times {len(starts)} intervals exceed {MAX_READING_COUNT}"
-        )
-    energy_table, energy_codes = file.find_distinct_rows(roles, "energy", "unit")
-    energies = _parse_energies(energy_table, roles, file_format.unit, interval_seconds)[energy_codes]
+    table, expand_meters = file.find_distinct_rows([roles["meter"]])
+    # A leading apostrophe keeps a spreadsheet from rounding a long ID.
+    texts = [text.removeprefix("'") for text in table.columns[roles["meter"]]]
+    names, meter_indexes = np.unique(np.array(texts, object), return_inverse=True)
+    if (size := len(names) * len(starts)) > MAX_READING_COUNT:
+        raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")
+    energies, is_export = file.parse_energies("energy", interval_seconds)
+    if "export" in roles:
+        energies += file.parse_energies("export", interval_seconds)[0]
 
-    cells = (meter_indexes * len(starts)).astype(np.int32)[meter_codes]
-    cells += interval_indexes.astype(np.int32)[time_codes]
-    matrix = np.full(len(names) * len(starts), np.nan, np.float32)
-    matrix[cells] = energies
-    is_replaced = (matrix[cells] != energies) & ~np.isnan(energies) & ~np.isnan(row_starts)[time_codes]
-    if is_replaced.any():
+    cells = expand_meters(meter_indexes.astype(np.int32) * len(starts)).astype(np.intp)
+    cells += expand_times(interval_indexes.astype(np.int32))
+    cells[is_export] += size
+    channels = np.zeros(2 * size, np.float32)
+    channels[:size], channels[cells] = np.nan, energies
+    for row in np.flatnonzero((channels[cells] != energies) & expand_times(~np.isnan(row_starts)))[
+        :1
+    ].tolist():
         raise InputError(
-            f"{path}, line {file.line_numbers[is_replaced.argmax()]}: another row has a different reading "
-            f"for this meter and interval; keep one channel with `select` in {_SCHEMA.format_key}"
+            f"{path}, line {file.frame['#line'][row]}: another row has a different reading for this meter "
+            "and interval; keep one channel with `select` in the --format file"
         )
-    count = np.count_nonzero(~np.isnan(starts))
-    readings = MeterReadings(
-        names.tolist(), starts[:count], interval_seconds, matrix.reshape(len(names), -1)[:, :count]
-    )
-    _refuse_other_series(path, readings)
-    return readings
+    starts = starts[~np.isnan(starts)]
+    net_kwh = np.add(*channels.reshape(2, len(names), -1)[..., : len(starts)])
+    return screen_readings(MeterReadings(names.tolist(), starts, interval_seconds, net_kwh))

@@ -35,7 +35,11 @@ def _draw_difference(axes: Axes, name: str, effect: Effect) -> None:
     axes.axvline(0, color="black", linewidth=0.8)
     axes.locator_params(axis="x", nbins=4)
     title = f"{_METRIC_TITLES[name]}\nacting {effect.acting.value:.4g}, control {effect.control.value:.4g}"
-    axes.set(title=title, xlabel="Acting minus control", yticks=[])
+    axes.set(
+        title=title,
+        xlabel="Acting minus control" + ("" if effect.is_reliable else " (unreliable)"),
+        yticks=[],
+    )
 
 
 def plot_rollout_report(report: RolloutReport, path: Path) -> None:

@@ -1,20 +1,27 @@
 """Cost, energy, event power and fleet peak of the acting group against the control group."""
 
-from dataclasses import dataclass
+from collections import defaultdict
+from dataclasses import dataclass, replace
 from datetime import datetime, tzinfo
 
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
-from fleetgrad.errors import InputError
+from fleetgrad.envs.buildings.calendar import Calendar, resample_calendar
 from fleetgrad.reports.rollout.arms import Experiment
-from fleetgrad.reports.rollout.estimates import estimate_arm_means, subtract_estimates
-from fleetgrad.reports.rollout.meter_file import MeterReadings
+from fleetgrad.reports.rollout.completeness import (
+    ArmExclusions,
+    CompleteMeters,
+    find_omitted_intervals,
+    select_intervals,
+)
+from fleetgrad.reports.rollout.estimates import estimate_arm_means, subtract_estimates, widen_estimate
+from fleetgrad.reports.rollout.randomization import compute_permutation_margins
+from fleetgrad.reports.rollout.readings import MeterReadings
 from fleetgrad.reports.statistics import Estimate
 
-MIN_ARM_METER_COUNT = 10
-_MIN_PRESENT_FRACTION = 0.9
 _HOURS = np.arange(24)
 
 
@@ -24,8 +31,12 @@ class Effect:
     control: Estimate
     difference: Estimate
     """Acting minus control: below 0 is a saving."""
+    is_reliable: bool = True
+    """False if one arm lacks more readings than chance explains."""
 
     def describe_direction(self) -> str:
+        if not self.is_reliable:
+            return "unreliable"
         return (
             "lower" if self.difference.high < 0 else "higher" if self.difference.low > 0 else "inconclusive"
         )
@@ -41,12 +52,17 @@ class RolloutReport:
     """Meters that are not enrolled, or had no random arm for the whole period."""
     incomplete_count: int
     """Meters left out because they lack more than a tenth of the period's readings."""
+    exclusions: dict[str, ArmExclusions]
+    """For the keys acting and control."""
+    omitted_interval_count: int
+    """The period's intervals that lack half of an arm's readings, or whose local time is ambiguous."""
     baseline_days: float
     """The pre-rollout readings that narrow the intervals."""
     metrics: dict[str, Effect]
     """Per meter: cost and energy_kwh per day, mean event_kw, and fleet_peak_kw in the highest interval."""
     hourly_kw: list[Effect | None]
     """The mean power per meter in each hour of the day that has readings."""
+    warnings: list[str]
 
 
 def _get_hours_of_day(starts: FloatArray, time_zone: tzinfo) -> IntArray:
@@ -62,14 +78,18 @@ def _compute_baseline_profiles(power: FloatArray, hours: IntArray) -> FloatArray
     return np.where(counts > 0, profiles - means, 0).astype(np.float32)
 
 
-def _fill_missing_readings(power: FloatArray) -> None:
-    """Use the arm's mean in that interval, plus the meter's mean distance from the arm."""
-    is_missing = np.isnan(power)
-    rows = np.flatnonzero(is_missing.any(axis=1))
-    power[is_missing] = 0
-    means = power.sum(axis=0, dtype=np.float64) / (len(power) - is_missing[rows].sum(axis=0))
-    offsets = np.mean(power[rows] - means, axis=1, where=~is_missing[rows], keepdims=True)
-    power[rows] += is_missing[rows] * (means + offsets)
+def _compute_weighted_sums(power: FloatArray, weights: FloatArray) -> FloatArray:
+    """Return `power @ weights` for one arm, or NaN where a meter has none of a column's readings.
+
+    A missing reading is as far from the arm's mean as the meter's other readings of the same column.
+    """
+    is_present, magnitudes = ~np.isnan(power), np.abs(weights)
+    means = np.mean(power, axis=0, dtype=np.float64, where=is_present).astype(np.float32)
+    coverages = is_present.astype(np.float32) @ magnitudes / np.maximum(magnitudes.sum(axis=0), 1e-30)
+    coverages[:, ~magnitudes.any(axis=0)] = 1
+    deviations = np.where(is_present, power - means, 0) @ weights
+    sums: FloatArray = means @ weights + deviations / np.where(coverages > 0, coverages, np.nan)
+    return sums
 
 
 def _create_metric_weights(
@@ -84,16 +104,30 @@ def _create_metric_weights(
     return weights
 
 
-def select_intervals(readings: MeterReadings, experiment: Experiment) -> IntArray:
-    """Return the period's intervals in which at least half of each arm's meters have a reading."""
-    starts = readings.starts
-    is_selected = (starts >= experiment.start) & (starts + readings.interval_seconds <= experiment.end)
-    is_missing = np.isnan(readings.energy_kwh)
-    for is_member in (experiment.is_acting, ~experiment.is_acting):
-        is_selected &= 2 * is_missing[experiment.meter_indexes[is_member]].sum(axis=0) <= is_member.sum()
-    if not is_selected.any():
-        raise InputError("no interval of the rollout has readings from half of each group's meters")
-    return np.flatnonzero(is_selected)
+def _estimate_effects(
+    meters: CompleteMeters, power: FloatArray, profiles: FloatArray, hours: IntArray, weights: FloatArray
+) -> list[tuple[Effect, BoolArray]]:
+    """Return the effect, and which meters measure it, for each column of `weights` and then for the peak."""
+    arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
+    is_peak = np.arange(len(hours)) == np.nanmean(power, axis=0).argmax()
+    weights = np.column_stack([weights, is_peak])
+    covariates = profiles @ ((hours == _HOURS[:, None]).astype(np.float32) @ weights)
+    outcomes, estimates = np.empty_like(covariates), []
+    for is_member, probabilities in arms:
+        arm_power, meter_weights = power[is_member], 1 / probabilities[is_member]
+        outcomes[is_member] = _compute_weighted_sums(arm_power, weights)
+        sums = estimate_arm_means(outcomes[is_member, :-1], covariates[is_member, :-1], meter_weights)
+        intervals = estimate_arm_means(arm_power, profiles[is_member].take(hours, axis=1), meter_weights)
+        estimates.append([*sums.estimate_columns(), intervals.estimate_maximum()])
+    all_margins = compute_permutation_margins(outcomes, covariates, meters.is_acting, meters.fractions)
+    acting_share, effects = meters.is_acting.mean(), []
+    for acting, control, margins, column in zip(*estimates, all_margins.T, outcomes.T, strict=True):
+        difference = widen_estimate(subtract_estimates(acting, control), margins)
+        # The arms' parts of a margin add up to it in quadrature.
+        acting = widen_estimate(acting, margins * np.sqrt(1 - acting_share))
+        control = widen_estimate(control, margins[::-1] * np.sqrt(acting_share))
+        effects.append((Effect(acting, control, difference), ~np.isnan(column)))
+    return effects
 
 
 def compare_arms(
@@ -105,50 +139,76 @@ def compare_arms(
     is_event: BoolArray | None,
 ) -> RolloutReport:
     """`prices` per kWh and `is_event` have one value for each of `intervals`."""
-    to_kilowatts = HOUR_SECONDS / readings.interval_seconds
-    is_present = ~np.isnan(readings.energy_kwh).take(intervals, axis=1)
-    is_complete = is_present.mean(axis=1)[experiment.meter_indexes] >= _MIN_PRESENT_FRACTION
-    meters, is_acting = experiment.meter_indexes[is_complete], experiment.is_acting[is_complete]
-    fractions = experiment.fractions[is_complete]
-    if min(is_acting.sum(), (~is_acting).sum()) < MIN_ARM_METER_COUNT:
-        raise InputError(
-            f"{is_acting.sum()} acting and {(~is_acting).sum()} control meters have "
-            f"{_MIN_PRESENT_FRACTION:.0%} of the period's readings; each group needs {MIN_ARM_METER_COUNT}"
-        )
+    meters, seconds = CompleteMeters(readings, experiment, intervals), readings.interval_seconds
+    power = readings.energy_kwh[meters.indexes] * (HOUR_SECONDS / seconds)
     hours = _get_hours_of_day(readings.starts, time_zone)
-    baseline = slice(np.count_nonzero(readings.starts + readings.interval_seconds <= experiment.baseline_end))
-    profiles = _compute_baseline_profiles(
-        readings.energy_kwh[meters, baseline] * to_kilowatts, hours[baseline]
-    )
-
-    hours = hours[intervals]
-    selectors = (hours[:, None] == _HOURS).astype(np.float32)
+    baseline_count = np.count_nonzero(readings.starts + seconds <= experiment.baseline_end)
+    profiles = _compute_baseline_profiles(power[:, :baseline_count], hours[:baseline_count])
+    power, hours = power.take(intervals, axis=1), hours[intervals]
     metric_weights = _create_metric_weights(prices, is_event, len(intervals))
     hour_weights = {str(hour): (hours == hour) / np.count_nonzero(hours == hour) for hour in np.unique(hours)}
     columns = metric_weights | hour_weights
-    weights = np.array(list(columns.values()), np.float32).T
+    results = _estimate_effects(
+        meters, power, profiles, hours, np.array(list(columns.values()), np.float32).T
+    )
+    effects = dict(zip([*columns, "fleet_peak_kw"], results, strict=True))
 
-    def estimate_arm(is_member: BoolArray, probabilities: FloatArray) -> dict[str, Estimate]:
-        power = readings.energy_kwh[meters[is_member]].take(intervals, axis=1) * to_kilowatts
-        _fill_missing_readings(power)
-        profile, meter_weights = profiles[is_member], 1 / probabilities[is_member]
-        sums = estimate_arm_means(power @ weights, profile @ (selectors.T @ weights), meter_weights)
-        peak = estimate_arm_means(power, profile.take(hours, axis=1), meter_weights).estimate_maximum()
-        return dict(zip(columns, sums.estimate_columns(), strict=True)) | {"fleet_peak_kw": peak}
-
-    acting, control = estimate_arm(is_acting, fractions), estimate_arm(~is_acting, 1 - fractions)
-    effects = {
-        key: Effect(acting[key], control[key], subtract_estimates(acting[key], control[key]))
-        for key in acting
-    }
+    metrics, names_by_problem = {}, defaultdict(list)
+    for name in (*metric_weights, "fleet_peak_kw"):
+        effect, is_measured = effects[name]
+        if problem := meters.describe_imbalance(is_measured):
+            names_by_problem[problem].append(name)
+        metrics[name] = replace(effect, is_reliable=not problem)
+    warnings = [f"unreliable {', '.join(names)}: {problem}" for problem, names in names_by_problem.items()]
+    omitted_count, first_omitted = find_omitted_intervals(readings.starts[intervals], seconds, experiment)
+    if omitted_count:
+        warnings.append(
+            f"{omitted_count} of {omitted_count + len(intervals)} intervals are left out, the first at "
+            f"{datetime.fromtimestamp(first_omitted, time_zone):%Y-%m-%d %H:%M}: half a group's meters lack "
+            "them, or daylight saving makes their time ambiguous. The metrics describe only the others"
+        )
+    exclusions = {"acting": meters.count_exclusions(True), "control": meters.count_exclusions(False)}
     return RolloutReport(
         start=datetime.fromtimestamp(readings.starts[intervals[0]], time_zone),
-        end=datetime.fromtimestamp(readings.starts[intervals[-1]] + readings.interval_seconds, time_zone),
-        acting_count=int(is_acting.sum()),
-        control_count=int((~is_acting).sum()),
-        unassigned_count=len(readings.names) - len(is_complete),
-        incomplete_count=int((~is_complete).sum()),
-        baseline_days=float(baseline.stop * readings.interval_seconds / DAY_SECONDS),
-        metrics={name: effects[name] for name in (*metric_weights, "fleet_peak_kw")},
-        hourly_kw=[effects.get(str(hour)) for hour in _HOURS],
+        end=datetime.fromtimestamp(readings.starts[intervals[-1]] + seconds, time_zone),
+        acting_count=int(meters.is_acting.sum()),
+        control_count=int((~meters.is_acting).sum()),
+        unassigned_count=len(readings.names) - len(experiment.meter_indexes),
+        incomplete_count=len(experiment.meter_indexes) - len(meters.indexes),
+        exclusions=exclusions,
+        omitted_interval_count=omitted_count,
+        baseline_days=float(baseline_count * seconds / DAY_SECONDS),
+        metrics=metrics,
+        hourly_kw=[effects[str(hour)][0] if hour in hours else None for hour in _HOURS],
+        warnings=warnings + meters.describe_implausible_readings(),
     )
+
+
+def create_report(
+    readings: MeterReadings,
+    experiment: Experiment,
+    time_zone: tzinfo,
+    config: CalendarConfig | None,
+    calendar: Calendar | None,
+) -> RolloutReport:
+    """Compare the arms with the calendar's prices and events in each of the meters' own intervals."""
+    intervals, prices, event_fractions, warnings = select_intervals(readings, experiment), None, None, []
+    if config and calendar:
+        starts, seconds = readings.starts[intervals], readings.interval_seconds
+        prices, event_fractions = resample_calendar(config, calendar, starts, seconds)
+        is_hourly = calendar.price_changes is None and calendar.event_changes is None
+        if is_hourly and not (prices is None and event_fractions is None):
+            warnings.append(
+                "the job was stored before release 0.6.0, with whole hours only; "
+                "pass --scenario if a price or an event changes within an hour"
+            )
+    if event_fractions is not None and (count := np.count_nonzero(event_fractions % 1)):
+        warnings.append(f"event_kw leaves out the {count} intervals in which an event starts or ends")
+    is_event = None if event_fractions is None else event_fractions == 1
+    report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
+    if prices is None:
+        warnings.append(
+            f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "
+            "pass a --scenario whose calendar has the tariff and events of these days"
+        )
+    return replace(report, warnings=report.warnings + warnings)

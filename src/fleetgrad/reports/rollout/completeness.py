@@ -1,0 +1,93 @@
+"""Which intervals and meters a report uses, and an account of the others."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.arms import Experiment
+from fleetgrad.reports.rollout.randomization import is_selection_balanced
+from fleetgrad.reports.rollout.readings import MeterReadings
+
+MIN_ARM_METER_COUNT = 10
+_MIN_PRESENT_FRACTION = 0.9
+_EXAMPLE_COUNT = 5
+
+
+@dataclass(frozen=True)
+class ArmExclusions:
+    absent_count: int
+    """Devices that have no reading in the file."""
+    incomplete_count: int
+    """Meters that lack more than a tenth of the period's readings."""
+    implausible_reading_count: int
+
+
+def select_intervals(readings: MeterReadings, experiment: Experiment) -> IntArray:
+    """Return the period's intervals in which at least half of each arm's meters have a reading."""
+    starts = readings.starts
+    is_selected = (starts >= experiment.start) & (starts + readings.interval_seconds <= experiment.end)
+    is_missing = np.isnan(readings.energy_kwh)
+    for is_member in (experiment.is_acting, ~experiment.is_acting):
+        is_selected &= 2 * is_missing[experiment.meter_indexes[is_member]].sum(axis=0) <= is_member.sum()
+    if not is_selected.any():
+        raise InputError("no interval of the rollout has readings from half of each group's meters")
+    return np.flatnonzero(is_selected)
+
+
+def find_omitted_intervals(starts: FloatArray, seconds: float, experiment: Experiment) -> tuple[int, float]:
+    """Return how many of the period's intervals are not in `starts`, and the start of the first."""
+    gap_starts = np.append(starts[0] - (starts[0] - experiment.start) // seconds * seconds, starts + seconds)
+    counts = (np.append(starts, experiment.end) - gap_starts) // seconds
+    return int(counts.sum()), float(gap_starts[np.argmax(counts > 0)])
+
+
+class CompleteMeters:
+    """The meters of `experiment` that have most of the readings of `intervals`."""
+
+    def __init__(self, readings: MeterReadings, experiment: Experiment, intervals: IntArray) -> None:
+        self._readings, self._experiment = readings, experiment
+        is_present = ~np.isnan(readings.energy_kwh).take(intervals, axis=1)[experiment.meter_indexes]
+        self._is_complete = is_present.mean(axis=1) >= _MIN_PRESENT_FRACTION
+        self.indexes = experiment.meter_indexes[self._is_complete]
+        self.is_acting = experiment.is_acting[self._is_complete]
+        self.fractions = experiment.fractions[self._is_complete]
+        for is_member in (experiment.is_acting, ~experiment.is_acting):
+            rows = is_present[is_member & self._is_complete]
+            if len(rows) < MIN_ARM_METER_COUNT or rows.sum(axis=0).min() < MIN_ARM_METER_COUNT // 2:
+                problem = (
+                    f"{self.is_acting.sum()} acting and {(~self.is_acting).sum()} control meters have "
+                    f"{_MIN_PRESENT_FRACTION:.0%} of the period's readings; each group needs "
+                    f"{MIN_ARM_METER_COUNT}, and {MIN_ARM_METER_COUNT // 2} of those in each interval"
+                )
+                raise InputError(". ".join([problem, *self.describe_implausible_readings()]))
+
+    def count_exclusions(self, may_act: bool) -> ArmExclusions:
+        is_member, removed = self._experiment.is_acting == may_act, self._readings.implausible_kwh
+        return ArmExclusions(
+            sum(bool(arm.may_act) == may_act for arm in self._experiment.absent_arms),
+            int(np.count_nonzero(is_member & ~self._is_complete)),
+            sum(len(removed.get(index, ())) for index in self._experiment.meter_indexes[is_member].tolist()),
+        )
+
+    def describe_implausible_readings(self) -> list[str]:
+        names, removed = self._readings.names, self._readings.implausible_kwh
+        examples = [f"{names[i]!r} ({len(kwh)}, such as {kwh[0]:.7g} kWh)" for i, kwh in removed.items()]
+        message = f"implausible readings of {len(removed)} meters count as missing: "
+        return [message + ", ".join(examples[:_EXAMPLE_COUNT])] if removed else []
+
+    def describe_imbalance(self, is_measured: BoolArray) -> str:
+        """Return why the complete meters that are `is_measured` cannot be compared, or an empty string."""
+        experiment, absent_arms = self._experiment, self._experiment.absent_arms
+        is_acting = np.append(experiment.is_acting, [arm.may_act for arm in absent_arms]).astype(np.bool_)
+        fractions = np.append(experiment.fractions, [arm.fraction for arm in absent_arms])
+        is_lacking = np.ones(len(is_acting), np.bool_)
+        is_lacking[np.flatnonzero(self._is_complete)[is_measured]] = False
+        if is_selection_balanced(is_lacking, is_acting, fractions):
+            return ""
+        acting, control = (f"{is_lacking[arm].sum()} of {arm.sum()}" for arm in (is_acting, ~is_acting))
+        return (
+            f"{acting} acting and {control} control devices lack the readings. Chance does not explain "
+            "that, so the remaining meters may differ for other reasons than the policy"
+        )

@@ -1,0 +1,78 @@
+"""The column names and units of interval meter exports, and the layouts of utilities' own exports."""
+
+from msgspec.structs import replace
+
+from fleetgrad.config.columns import TIME_PATTERNS, Schema
+from fleetgrad.config.environment import FileFormat
+from fleetgrad.config.tables import normalize_name
+from fleetgrad.config.units import KWH_PER_UNIT, Units, create_suffix_pattern
+
+
+class MeterFormat(FileFormat, frozen=True):
+    unit: str = ""
+    """Wh, kWh or MWh per interval, or the mean power in W, kW or MW, if the file does not state it."""
+
+
+def create_energy_units(interval_hours: float) -> Units:
+    """A reading is an energy, or the interval's mean power. Energy that is sent to the grid is negative."""
+    return (
+        {word: ("energy", factor) for word, factor in KWH_PER_UNIT.items()}
+        | {word[:-1]: ("energy", factor * interval_hours) for word, factor in KWH_PER_UNIT.items()}
+        | dict.fromkeys(("export", "generation"), ("direction", -1.0))
+        | dict.fromkeys(("active", "consumption", "import", "interval", "surplus"), ("", 1.0))
+    )
+
+
+_UNIT_SUFFIX = create_suffix_pattern(create_energy_units(1))
+METER_SCHEMA = Schema(
+    TIME_PATTERNS
+    | {
+        "meter": "name|(meter|device)(_name|_id)?",
+        "energy": f"(energy|usage|consumption|import|power|demand|value|[km]?wh?){_UNIT_SUFFIX}",
+        "export": f"export{_UNIT_SUFFIX}",
+        "unit": "units?|uom",
+        "direction": "consumption_(surplus)?generation",
+    },
+    (("start", "end"), ("energy",)),
+    "the --format file",
+)
+_FORMATS_BY_HEADER = {
+    # Green Button CSV, Smart Meter Texas, ESB Networks and UK Power Networks
+    "type_date_start_time_end_time": MeterFormat(ignored_columns=("COST", "NOTES"), is_day_first=False),
+    "usage_date_revision_date": MeterFormat(
+        {"meter": "ESIID", "date": "USAGE_DATE", "start": "USAGE_START_TIME", "end": "USAGE_END_TIME"},
+        ignored_columns=("REVISION_DATE", "ESTIMATED_ACTUAL"),
+        is_day_first=False,
+    ),
+    "read_type_read_date_and_end_time": MeterFormat(
+        {"meter": "MPRN", "end": "Read Date and End Time", "energy": "Read Value", "unit": "Read Type"},
+        ignored_columns=("Meter Serial Number",),
+        is_day_first=True,
+    ),
+    "stdortou_datetime_kwh_hh": MeterFormat(
+        {"meter": "LCLid", "end": "DateTime", "energy": "KWH/hh (per half hour)"},
+        ignored_columns=("stdorToU", "Acorn", "Acorn_grouped"),
+        time_zone="UTC",
+    ),
+}
+
+
+def complete_format(user_format: MeterFormat, first_lines: list[str]) -> MeterFormat:
+    """Add the settings of the utility whose header is in `first_lines`. Those of `user_format` prevail."""
+    text, user_names = (
+        normalize_name("".join(first_lines)),
+        set(map(normalize_name, user_format.columns.values())),
+    )
+    known = next((value for key, value in _FORMATS_BY_HEADER.items() if key in text), MeterFormat())
+    columns = {
+        role: header
+        for role, header in known.columns.items()
+        if (name := normalize_name(header)) in text and name not in user_names
+    }
+    return replace(
+        user_format,
+        columns=columns | user_format.columns,
+        ignored_columns=known.ignored_columns + user_format.ignored_columns,
+        time_zone=user_format.time_zone or known.time_zone,
+        is_day_first=known.is_day_first if user_format.is_day_first is None else user_format.is_day_first,
+    )

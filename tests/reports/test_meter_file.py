@@ -1,0 +1,171 @@
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+
+from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.meter_file import read_meter_file
+from fleetgrad.reports.rollout.meter_format import MeterFormat
+
+
+@pytest.fixture
+def read_text(tmp_path):
+    def read(text, **settings):
+        (tmp_path / "meters.csv").write_text(text)
+        return read_meter_file(tmp_path / "meters.csv", "America/Denver", MeterFormat(**settings))
+
+    return read
+
+
+@pytest.mark.parametrize(
+    ("text", "settings"),
+    [
+        ("meter,start,kwh\nb,2026-07-14 16:15,2\na,2026-07-14 16:00,0.5\na,2026-07-14 16:15,n/a", {}),
+        (
+            "\ufeffName:;Export\r\n\r\nMeter ID;Date;Start Time;End Time;Usage;Units\r\n"
+            "a;14.07.2026;16:00;16:14;0,5;kWh\r\n\r\n;;;;;\r\n \r\n"
+            "Meter ID;Date;Start Time;End Time;Usage;Units\r\n b ;14.07.2026;16:15;16:29;2000;Wh\r\n",
+            {},
+        ),
+        ("name,Interval End (UTC),Demand (kW)\na,2026-07-14 22:15,2\nb,2026-07-14 22:30,8", {}),
+        (
+            "SP,Read,Qty,Channel\na,7/14/2026 4:00 PM,500,E1\nb,7/14/2026 4:15 PM,2000,E1\nb,none,x,B1",
+            {
+                "columns": {"meter": "SP", "start": "Read", "energy": "Qty"},
+                "select": {"Channel": "E1"},
+                "unit": "Wh",
+            },
+        ),
+    ],
+    ids=range(4),
+)
+def test_meter_exports_give_the_same_readings(read_text, text, settings):
+    readings = read_text(text, **settings)
+    assert (readings.names, readings.interval_seconds) == (["a", "b"], 900)
+    assert readings.starts[0] == datetime(2026, 7, 14, 22, tzinfo=UTC).timestamp()
+    np.testing.assert_array_equal(readings.energy_kwh, [[0.5, np.nan], [np.nan, 2]])
+
+
+def format_day(template, header="meter,start,kwh"):
+    return header + "".join("\n" + template.format(f"2026-11-01 {hour}:00", hour) for hour in range(24))
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("meter,start,kwh\n", "no rows below the header|cannot read the rows"),
+        (format_day("a,{},1", "meter,timestamp,kwh"), "set `columns`"),
+        (format_day("a,{},1", "meter,start,usage"), "no energy unit"),
+        (format_day("a,{},1,10", "meter,start,kwh,multiplier"), "meaning of a row: multiplier"),
+        (format_day("a,{},100{:02}"), "only rise"),
+        (format_day("a,{},1") + "\n\na,2026-11-02 00:00,high", "line 27, kwh='high'"),
+        (format_day("a,{},1") + "\na,2026-11-01 05:00,2", "line 7: another row has a different reading"),
+        (format_day("a,{},1") + "\nb,2026-11-01 05:15,2", "line 26.*expected intervals of 3600 s"),
+        (format_day("a,{},1") + format_day("b,2026-11-01 {1}:30,1", ""), "meter='a' have longer intervals"),
+        (format_day("{},1", "start,kwh"), "no meter column"),
+        (format_day("a,{},1") + "\nb,2026-11-01 05:00,0,5", "line 26: more than the header's 3 fields"),
+        ("meter,start,kwh\na,2026-07-01,1\na,2026-07-02,1", "expected an hour"),
+    ],
+    ids=lambda value: value[-20:],
+)
+def test_ambiguous_meter_file_is_refused(read_text, text, message):
+    with pytest.raises(InputError, match=message):
+        read_text(text)
+
+
+def test_repeated_local_hour_is_left_out(read_text):
+    readings = read_text(format_day("a,{},1") + "\na,2026-11-01 1:00,2")
+    assert readings.energy_kwh.tolist() == [[1] * 23]
+
+
+GREEN_BUTTON_TITLE = (
+    '\ufeffName,Example\nAddress,"1 Main St, Denver"\nAccount Number,{}\nService,Service 1\n\n'
+    "TYPE,DATE,START TIME,END TIME,IMPORT (kWh),EXPORT (kWh),COST,NOTES\n"
+)
+UTILITY_EXPORTS = {
+    "green_button": GREEN_BUTTON_TITLE.format("01")
+    + "Electric usage,7/2/26,16:00,16:29,0.75,0.25,$0.10\n"
+    + GREEN_BUTTON_TITLE.format("02")
+    + "Electric usage,7/2/26,16:30,16:59,2.00,,$0.40,* This data was estimated\n",
+    "smart_meter_texas": "ESIID,USAGE_DATE,REVISION_DATE,USAGE_START_TIME,USAGE_END_TIME,USAGE_KWH,"
+    "ESTIMATED_ACTUAL,CONSUMPTION_SURPLUSGENERATION\n"
+    "'01,07/02/2026,07/03/2026 08:10:00, 16:00, 16:30,0.750,A,Consumption\n"
+    "'01,07/02/2026,07/03/2026 08:10:00, 16:00, 16:30,0.250,A,Surplus Generation\n"
+    "'02,07/02/2026,07/04/2026 09:00:00, 16:30, 17:00,2.000,E,Consumption\n",
+    "esb": "MPRN,Meter Serial Number,Read Value,Read Type,Read Date and End Time\n"
+    "02,77,4.000,Active Import Interval (kW),02-07-2026 17:00\n"
+    "01,55,0.250,Active Export Interval (kWh),02-07-2026 16:30\n"
+    "01,55,0.750,Active Import Interval (kWh),02-07-2026 16:30\n",
+    "uk_power_networks": "LCLid,stdorToU,DateTime,KWH/hh (per half hour) \r\n"
+    "01,Std,2026-07-02 22:30:00.0000000, 0.5 \r\n01,Std,2026-07-02 22:30:00.0000000, 0.5 \r\n"
+    "01,Std,2026-07-02 22:41:09.0000000,Null\r\n02,ToU,2026-07-02 23:00:00.0000000, 2 \r\n",
+}
+
+
+@pytest.mark.parametrize("utility", UTILITY_EXPORTS)
+def test_utility_export_gives_the_net_import_without_a_format(read_text, utility):
+    readings = read_text(UTILITY_EXPORTS[utility])
+    assert (readings.names, readings.interval_seconds) == (["01", "02"], 1800)
+    assert readings.starts[0] == datetime(2026, 7, 2, 22, tzinfo=UTC).timestamp()
+    np.testing.assert_array_equal(readings.energy_kwh, [[0.5, np.nan], [np.nan, 2]])
+
+
+def test_format_overrides_the_layout_of_a_utility(read_text):
+    readings = read_text(UTILITY_EXPORTS["uk_power_networks"], columns={"start": "DateTime"})
+    assert readings.starts[0] == datetime(2026, 7, 2, 22, 30, tzinfo=UTC).timestamp()
+    selection = {"CONSUMPTION_SURPLUSGENERATION": "Consumption"}
+    assert read_text(UTILITY_EXPORTS["smart_meter_texas"], select=selection).energy_kwh[0, 0] == 0.75
+
+
+@pytest.mark.parametrize(
+    ("header", "times"),
+    [
+        ("end", ["00:30", "01:00", "01:30", "01:00", "01:30", "02:00", "02:30"]),
+        ("start,end", ["00:00,00:30", "01:00,01:30", "02:00,01:30", "01:30,02:00", "02:00,02:30"]),
+    ],
+)
+def test_rows_around_the_repeated_hour_keep_their_times(read_text, header, times):
+    rows = "".join(f"\na,2026-11-01,{text},{index}" for index, text in enumerate(times, 1))
+    readings = read_text(f"meter,date,{header},kwh{rows}")
+    assert readings.energy_kwh.tolist() == [[1, len(times)]]
+    assert np.diff(readings.starts).tolist() == [3 * 3600]
+
+
+def format_series(values):
+    rows = (f"\na;2026-07-{14 + index // 24} {index % 24}:00;{value}" for index, value in enumerate(values))
+    return "meter;start;Wh" + "".join(rows)
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        (["1.234", "7", "2.345", "0.500"], [1.234, 7, 2.345, 0.5]),
+        (["0", "1.234", "2.345", "0,5", "1.000,25", "(3)"], [0, 1234, 2345, 0.5, 1000.25, -3]),
+    ],
+)
+def test_whole_column_decides_the_decimal_mark(read_text, texts, expected):
+    assert 1000 * read_text(format_series(texts)).energy_kwh[0] == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("replaced_wh", "is_plausible"),
+    [
+        ([8_590_017], False),
+        ([-9_999_000] * 3, False),
+        ([0] * 24, False),
+        ([999_900] * 60, False),
+        ([0] * 12, True),
+        ([40_000], True),
+        ([200_000, 300_000] * 30, True),
+    ],
+    ids=range(7),
+)
+def test_implausible_readings_become_missing(read_text, replaced_wh, is_plausible):
+    readings = read_text(format_series([300, 400] * 10 + replaced_wh + [300]))
+    expected_count = 0 if is_plausible else len(replaced_wh)
+    assert np.isnan(readings.energy_kwh).sum() == len(readings.implausible_kwh.get(0, ())) == expected_count
+
+
+def test_register_that_restarts_is_refused(read_text):
+    with pytest.raises(InputError, match="meter='a' almost only rise"):
+        read_text(format_series([*range(0, 24_000, 1000)] * 2))
