@@ -3,8 +3,8 @@
     python examples/pilot/simulate_meters.py OUTPUT_DIRECTORY
 
 It writes `meters.csv` for the week before and the week after today, and `scenario.toml` with the tariff and
-events of those days. Every building runs its schedule, except that the acting devices run the latest version
-in the second week.
+events of those days. Every building holds a fixed setpoint, except that the acting devices run the latest
+version in the second week.
 """
 
 import csv
@@ -52,7 +52,7 @@ def iterate_readings(client, task, dates, rollout_date):
         for day_index, date in enumerate(dates):
             day_indexes = np.full(len(members), day_index)
             problem = task.create_problem("evaluation", members, day_indexes, day_indexes)
-            run_day = controllers["policy" if may_act and date > rollout_date else "precooling"]
+            run_day = controllers["policy" if may_act and date > rollout_date else "thermostat"]
             transitions = run_day(continue_problem(problem, transitions) if transitions else problem)
             if date != rollout_date:
                 for hour, transition in enumerate(transitions):

@@ -1,4 +1,4 @@
-from datetime import UTC, datetime, time
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -50,8 +50,8 @@ def test_saved_variants_give_the_same_table(read_text, text):
 def test_line_numbers_count_titles_empty_rows_and_quoted_line_breaks(read_text):
     table = read_text('Title\nAgent ID,Note\n\n1,"a\nb"\nx,c\n', ["agent_id"])
     assert table.line_numbers == [4, 6]
-    with pytest.raises(InputError, match=r"input\.csv, line 6, agent_id='x': expected an integer"):
-        table.parse_integers("agent_id")
+    with pytest.raises(InputError, match=r"input\.csv, line 6, agent_id='x': expected a finite number"):
+        table.parse_numbers("agent_id")
 
 
 @pytest.mark.parametrize(
@@ -101,10 +101,6 @@ def test_column_decides_the_decimal_mark(read_column, values, expected):
 def test_ambiguous_or_invalid_number_is_refused(read_column, values, message):
     with pytest.raises(InputError, match=message):
         read_column(values).parse_numbers("value")
-
-
-def test_integers_accept_spreadsheet_formats(read_column):
-    assert read_column(["007", "12.0", "1,234", "-3"]).parse_integers("value") == [7, 12, 1234, -3]
 
 
 @pytest.mark.parametrize(
@@ -167,4 +163,4 @@ def test_ambiguous_time_is_refused(read_column, values, message):
 
 def test_times_of_day_accept_both_clocks(read_column):
     values = read_column(["12 AM", "4:30 pm", "16:30:00"]).parse_column("value", cells.parse_times_of_day)
-    assert values == [time(0), time(16, 30), time(16, 30)]
+    assert values == [timedelta(hours=hours) for hours in (0, 16.5, 16.5)]

@@ -276,12 +276,12 @@ def test_unusable_weather_is_refused(read_file, text, message):
         read_file("weather_file", text)
 
 
-@pytest.mark.parametrize("elevation", ["", "1600,BSk"])
-def test_weather_time_zone_is_the_ninth_field(read_file, elevation):
-    location = ",".join([*WEATHER_LINES[0].split(",")[:9], elevation])
+@pytest.mark.parametrize(("city", "elevation"), [("Denver", ""), ("Denver", "1600,BSk"), ("Denver, CO", "9")])
+def test_weather_time_zone_is_the_ninth_field(read_file, city, elevation):
+    location = ",".join(["LOCATION", city, *WEATHER_LINES[0].split(",")[2:9], elevation])
     expected = read_file("weather_file", "\n".join(WEATHER_LINES)).weather
     np.testing.assert_array_equal(
         read_file("weather_file", "\n".join([location, *WEATHER_LINES[1:]])).weather, expected
     )
     with pytest.raises(InputError, match="time zone in field 9"):
-        read_file("weather_file", "\n".join(["LOCATION,A,B,-,-,-,725650,50,8,1,90", *WEATHER_LINES[1:]]))
+        read_file("weather_file", "\n".join(["LOCATION,A,-,-,-,725650,50,8,,9", *WEATHER_LINES[1:]]))

@@ -1,6 +1,6 @@
 """Simulated hourly meters whose readings are known in both arms.
 
-`python -m tests.reports.meters METER_COUNT FRACTION TRIAL_COUNT` prints the intervals' coverage.
+`python -m tests.reports.meters METER_COUNT FRACTION TRIAL_COUNT LARGE_FRACTION` prints the coverage.
 """
 
 import sys
@@ -34,13 +34,14 @@ class Fleet:
     The policy is harmful: it raises the use of the average meter by 5%.
     """
 
-    def __init__(self, meter_count, seed=0):
+    def __init__(self, meter_count, seed=0, large_fraction=0):
         rng = np.random.default_rng(seed)
         self.names = [f"meter-{index:05}" for index in range(meter_count)]
         shapes = 1 + 0.6 * np.cos((HOURS - rng.normal(17, 2, (meter_count, 1))) * np.pi / 12)
         weather = np.repeat(rng.uniform(0.8, 1.2, 14), 24)
         drift = np.repeat(rng.lognormal(0, 0.1, (meter_count, 2)), WEEK, axis=1)
         sizes = rng.lognormal(0, 0.6, (meter_count, 1))
+        sizes[: round(large_fraction * meter_count)] *= 40
         self.control = sizes * shapes * weather * drift * rng.gamma(4, 1 / 4, shapes.shape)
         self.acting = self.control.copy()
         self.acting[:, WEEK:] *= rng.uniform(1, 1.1, (meter_count, 1))
@@ -87,7 +88,7 @@ class Fleet:
 
 
 if __name__ == "__main__":
-    fleet = Fleet(int(sys.argv[1]), seed=1)
+    fleet = Fleet(int(sys.argv[1]), seed=1, large_fraction=float(sys.argv[4]))
     for label, hour in (("with pre-rollout readings", 0), ("without", WEEK)):
         rates = fleet.run_trials(float(sys.argv[2]), int(sys.argv[3]), hour)
         print(*sys.argv[1:], label, {name: values.round(3).tolist() for name, values in rates.items()})

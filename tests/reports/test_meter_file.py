@@ -63,6 +63,7 @@ def format_day(template, header="meter,start,kwh"):
         (format_day("a,{},1") + "\nb,2026-11-01 05:15,2", "line 26.*expected intervals of 3600 s"),
         (format_day("a,{},1") + format_day("b,2026-11-01 {1}:30,1", ""), "meter='a' have longer intervals"),
         (format_day("{},1", "start,kwh"), "no meter column"),
+        (format_day(",{},1"), "line 2, meter='': expected the meter"),
         (format_day("a,{},1") + "\nb,2026-11-01 05:00,0,5", "line 26: more than the header's 3 fields"),
         ("meter,start,kwh\na,2026-07-01,1\na,2026-07-02,1", "expected an hour"),
     ],

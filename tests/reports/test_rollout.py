@@ -70,8 +70,7 @@ def test_missing_readings_are_not_counted_as_savings():
 
 @pytest.mark.parametrize(("large_fraction", "missing_fraction"), [(0.04, 0), (0, 0.4)])
 def test_no_effect_is_rarely_significant_with_large_meters_or_gaps(large_fraction, missing_fraction):
-    fleet = Fleet(400)
-    fleet.control[: round(400 * large_fraction)] *= 40
+    fleet = Fleet(400, large_fraction=large_fraction)
     fleet.control[: round(400 * missing_fraction), IS_EVENT] = np.nan
     fleet.acting, directions = fleet.control, Counter()
     for seed in range(120):

@@ -3,16 +3,13 @@
 import math
 import re
 import unicodedata
-from datetime import datetime, time, timedelta, tzinfo
+from datetime import UTC, datetime, timedelta, tzinfo
 
 from dateutil import parser as date_parser
 
 
 class CellError(ValueError):
-    def __init__(self, row_index: int, problem: str) -> None:
-        super().__init__(problem)
-        self.row_index = row_index
-        self.problem = problem
+    """Its arguments are the row's index and the problem."""
 
 
 def _compile_number_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[str]:
@@ -22,7 +19,6 @@ def _compile_number_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[st
 
 _NUMBER_PATTERNS = {".": _compile_number_pattern(".", ","), ",": _compile_number_pattern(",", ".")}
 _CURRENCY_PATTERN = re.compile("[$£¥€₹₩]")  # not ¢, which changes the unit
-_INTEGER_PATTERN = re.compile(r"([+-]?\d{1,30})(?:[.,]0{1,2})?|[1-9]\d{0,2}(?:[,. '\u2019]\d{3}){1,9}")
 _NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
 TIME_OF_DAY_PATTERN = re.compile(r"\d{1,2}(?::\d\d){1,2}\s*(?:[AP]M)?|\d{1,2}\s*[AP]M", re.IGNORECASE)
 _FRACTIONAL_TIME_PATTERN = re.compile(r"\d[ T]\d\d(?::\d\d)?[.,]\d+(?:Z|[+-][\d:]+)?$")
@@ -39,19 +35,6 @@ def _normalize_number(text: str) -> str:
     """Remove currency signs, and turn typographic and accounting negatives into a leading minus."""
     text = _CURRENCY_PATTERN.sub("", unicodedata.normalize("NFKC", text)).replace("\u2212", "-").strip()
     return re.sub(r"^\(\s*(.*?)\s*\)$|^(.*\d)-$|^-\s+(.*)$", r"-\1\2\3", text)
-
-
-def parse_integers(texts: list[str]) -> list[int]:
-    """Accept digit grouping and a zero fraction, as spreadsheets write them."""
-    values = []
-    for index, text in enumerate(texts):
-        if not (text.isdecimal() and len(text) <= 30):
-            match = _INTEGER_PATTERN.fullmatch(unicodedata.normalize("NFKC", text))
-            if match is None:
-                raise CellError(index, "expected an integer")
-            text = match[1] or re.sub(r"\D", "", text)
-        values.append(int(text))
-    return values
 
 
 def _convert_number(text: str, decimal_mark: str) -> float | None:
@@ -170,14 +153,10 @@ def parse_datetimes(texts: list[str], time_zone: tzinfo, is_day_first: bool | No
     return values
 
 
-def parse_times_of_day(texts: list[str]) -> list[time]:
-    """24:00 is returned as 00:00."""
-    values = []
+def parse_times_of_day(texts: list[str]) -> list[timedelta]:
+    """Return each time since midnight, which is one day for 24:00."""
     for index, text in enumerate(texts):
-        try:
-            if not TIME_OF_DAY_PATTERN.fullmatch(text):
-                raise ValueError(text)
-            values.append(_parse_timestamp(f"2000-01-01 {text}", is_day_first=False).time())
-        except ValueError as error:
-            raise CellError(index, "expected a time of day such as 16:00") from error
-    return values
+        if not TIME_OF_DAY_PATTERN.fullmatch(text):
+            raise CellError(index, "expected a time of day such as 16:00")
+    values = parse_datetimes([f"2000-01-01 {text}" for text in texts], UTC, is_day_first=False)
+    return [value - datetime(2000, 1, 1) for value in values]

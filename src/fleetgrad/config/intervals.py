@@ -1,9 +1,9 @@
 """The start and end of each row of a price, event or meter export."""
 
 import re
-from dataclasses import dataclass, replace
+from collections.abc import Callable
+from dataclasses import dataclass
 from datetime import UTC, datetime, time, timedelta, tzinfo
-from functools import partial
 from statistics import multimode
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -13,11 +13,12 @@ from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.config import cells
 from fleetgrad.config.columns import ZONE_WORD, Roles
 from fleetgrad.config.environment import FileFormat
-from fleetgrad.config.tables import Table
+from fleetgrad.config.tables import Table, Value
 from fleetgrad.errors import InputError
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 24 * HOUR_SECONDS
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _DATED_TIME = r"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?"
 _UNAMBIGUOUS_RANGES = [
     re.compile(rf"({side})\s*[-\u2013]\s*({side})") for side in (_DATED_TIME, r"\d\d?:\d\d")
@@ -65,9 +66,11 @@ class Intervals:
 
 
 class TimeColumns:
-    """Reads the columns with the roles start, end, date and end_date."""
+    """Reads the roles start, end, date and end_date. With `may_repeat`, dates are optional."""
 
-    def __init__(self, table: Table, roles: Roles, time_zone: str, file_format: FileFormat) -> None:
+    def __init__(
+        self, table: Table, roles: Roles, time_zone: str, file_format: FileFormat, may_repeat: bool = False
+    ) -> None:
         self._table, self._roles, self._format = table, dict(roles), file_format
         self._time_zone = load_time_zone(file_format.time_zone or time_zone)
         self.column = roles.get("start") or roles["end"]
@@ -77,23 +80,21 @@ class TimeColumns:
             ranges = [match for text in self._texts["start"] if (match := pattern.fullmatch(text))]
             if ranges and len(ranges) == len(table.line_numbers):
                 self._roles["end"] = self.column
-                self._texts |= {
-                    "start": [match[1] for match in ranges],
-                    "end": [match[2] for match in ranges],
-                }
+                self._texts["start"], self._texts["end"] = ([match[i] for match in ranges] for i in (1, 2))
         for role in self._roles.keys() & {"start", "end"}:
             if "hour" in self._roles[role]:
                 self._texts[role] = [re.sub(r"^(\d\d?)$", r"\1:00", text) for text in self._texts[role]]
         first_texts = self._texts["start" if "start" in roles else "end"][:1]
-        self.is_dated = "date" in roles or not all(map(cells.TIME_OF_DAY_PATTERN.fullmatch, first_texts))
+        is_daily = may_repeat and all(map(cells.TIME_OF_DAY_PATTERN.fullmatch, first_texts))
+        self.is_dated = "date" in roles or not is_daily
         if "end_date" in roles and not ("end" in roles and self.is_dated):
-            raise InputError(
-                f"{table.path}: the column {roles['end_date']} needs an `end`, and a dated start"
-            )
+            raise InputError(f"{table.path}: {roles['end_date']} needs an `end` column, and a dated start")
 
-    def _view_role(self, role: str) -> tuple[Table, str]:
-        name = self._roles[role]
-        return replace(self._table, columns={name: self._texts[role]}), name
+    def _parse_cells(self, role: str, parse: Callable[..., list[Value]], *arguments: object) -> list[Value]:
+        return self._table.parse_column(self._roles[role], lambda _: parse(self._texts[role], *arguments))
+
+    def _has_times_of_day(self, role: str) -> bool:
+        return any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts[role]))
 
     def get_time_zone(self, column: str, values: list[datetime]) -> tzinfo:
         """Return the zone of a column's naive `values`. A zone in its header is applied, or must match."""
@@ -112,27 +113,21 @@ class TimeColumns:
         return self._time_zone
 
     def _parse_datetimes(self, role: str, date_role: str = "") -> list[datetime]:
-        table, name = self._view_role(role)
-        parse = partial(
-            cells.parse_datetimes, time_zone=self._time_zone, is_day_first=self._format.is_day_first
-        )
-        if date_role not in self._roles:
-            return table.parse_column(name, parse)
-        days = self._parse_datetimes(date_role)
-        if any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts[role])):
-            times = table.parse_column(name, cells.parse_times_of_day)
-            values = [
-                datetime.combine(day, value) + timedelta(days=text.startswith("24"))
-                for day, value, text in zip(days, times, self._texts[role], strict=True)
-            ]
+        """A file without dates has its times on the first day of Unix time."""
+        if not self.is_dated:
+            return [_EPOCH + value for value in self._parse_cells(role, cells.parse_times_of_day)]
+        days = self._parse_datetimes(date_role) if date_role in self._roles else []
+        if days and self._has_times_of_day(role):
+            times = self._parse_cells(role, cells.parse_times_of_day)
+            values = [datetime.combine(day, time()) + value for day, value in zip(days, times, strict=True)]
             for index in range(1, len(values)) if "start" not in self._roles else ():
-                if values[index] == days[index - 1] and times[index - 1].hour == 23:
-                    raise table.create_error(index, name, "write the end of a day as 24:00")
+                if values[index] == days[index - 1] and values[index - 1].hour == 23:
+                    raise self._table.create_error(index, self.column, "write the end of a day as 24:00")
             return values
-        values = table.parse_column(name, parse)
-        for index, (day, value) in enumerate(zip(days, values, strict=True)):
+        values = self._parse_cells(role, cells.parse_datetimes, self._time_zone, self._format.is_day_first)
+        for index, (day, value) in enumerate(zip(days, values, strict=False)):
             if day != datetime.combine(value, time()):
-                problem = f"expected only the date of {name}={self._texts[role][index]!r}"
+                problem = f"expected only the date of {self._roles[role]}={self._texts[role][index]!r}"
                 raise self._table.create_error(index, self._roles[date_role], problem)
         return values
 
@@ -151,47 +146,26 @@ class TimeColumns:
                 problem = "the day ends with this row, so the times are hour-ending; name the column `end`"
                 raise self._table.create_error(midnights[0], self.column, problem)
 
-    def _infer_duration(self, ends: FloatArray) -> float:
-        """Return the spacing of a file that has only ends, such as hour-ending prices."""
-        if np.isinf(spacing := find_mode(np.diff(np.unique(ends)))):
-            raise InputError(f"{self._table.path}: one end does not give a duration; add a `start` column")
-        return spacing
-
-    def parse_daily_intervals(self) -> tuple[FloatArray, FloatArray | None]:
-        """Return the (starts, ends) of a file without dates, in seconds after midnight."""
-        seconds = {}
-        for role in sorted(self._roles.keys() & {"start", "end"}):
-            table, name = self._view_role(role)
-            times = table.parse_column(name, cells.parse_times_of_day)
-            seconds[role] = np.array([t.hour * HOUR_SECONDS + t.minute * 60.0 + t.second for t in times])
-        if "end" not in seconds:
-            self._refuse_hour_ending_starts(times)
-            return seconds["start"], None
-        ends = _round_inclusive_ends(seconds["end"])
-        starts = seconds["start"] if "start" in seconds else (ends - self._infer_duration(ends)) % DAY_SECONDS
-        return starts, ends + DAY_SECONDS * (ends <= starts)
-
     def _parse_ends(self, starts: list[datetime]) -> list[datetime]:
-        if "end_date" in self._roles or not any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts["end"])):
+        if "end_date" in self._roles or (self.is_dated and not self._has_times_of_day("end")):
             return self._parse_datetimes("end", "end_date")
-        table, name = self._view_role("end")
         ends = []
-        for start, end_time in zip(starts, table.parse_column(name, cells.parse_times_of_day), strict=True):
-            end = datetime.combine(start, end_time, start.tzinfo)
-            is_next_day = end_time == time() or start - end >= timedelta(hours=12)
+        for start, value in zip(starts, self._parse_cells("end", cells.parse_times_of_day), strict=True):
+            end = datetime.combine(start, time(), start.tzinfo) + value
+            is_next_day = not value or start - end >= timedelta(hours=12 * self.is_dated)
             ends.append(end + timedelta(days=is_next_day))
         return ends
 
     def parse_intervals(self) -> Intervals:
         """A repeated local time is resolved only if it appears twice in a file in chronological order."""
-        duration, end_values = 0.0, None
         if "start" in self._roles:
-            values = self._parse_datetimes("start", "date")
+            values, duration = self._parse_datetimes("start", "date"), 0.0
             self._refuse_hour_ending_starts([value.time() for value in values])
             end_values = self._parse_ends(values) if "end" in self._roles else None
         else:
             end_values = self._parse_datetimes("end", "end_date" if "end_date" in self._roles else "date")
-            duration = self._infer_duration(_convert_to_seconds(end_values, UTC)[0])
+            if np.isinf(duration := find_mode(np.diff(np.unique(_convert_to_seconds(end_values, UTC))))):
+                raise InputError(f"{self._table.path}: one end gives no duration; add a `start` column")
             values = [value - timedelta(seconds=duration) for value in end_values]
         first, second = _convert_to_seconds(values, self.get_time_zone(self.column, values))
         starts, is_repeated, is_ambiguous = first.copy(), first < second, first < second
@@ -210,17 +184,12 @@ class TimeColumns:
         for index in np.flatnonzero((ends <= starts) & (first <= second) & ~is_end_ambiguous).tolist():
             problem = f"not after start={self._texts['start'][index]!r}"
             raise self._table.create_error(index, self._roles["end"], problem)
-        return Intervals(
-            starts, ends, first > second, is_repeated | is_end_ambiguous, is_ambiguous | (ends <= starts)
-        )
+        is_repeated |= is_end_ambiguous
+        return Intervals(starts, ends, first > second, is_repeated, is_ambiguous | (ends <= starts))
 
     def require_exact_starts(self, intervals: Intervals, is_used: BoolArray) -> None:
-        for is_invalid, problem in (
-            (intervals.is_skipped, "daylight saving skips this time in {}"),
-            (
-                intervals.is_ambiguous,
-                "this time occurs twice in {}; list both, oldest first, or add UTC offsets",
-            ),
-        ):
-            for index in np.flatnonzero(is_invalid & is_used).tolist():
-                raise self._table.create_error(index, self.column, problem.format(self._time_zone))
+        for index in np.flatnonzero((intervals.is_skipped | intervals.is_ambiguous) & is_used).tolist():
+            problem = f"it occurs twice in {self._time_zone}; list both, oldest first, or add UTC offsets"
+            if intervals.is_skipped[index]:
+                problem = f"daylight saving skips this time in {self._time_zone}"
+            raise self._table.create_error(index, self.column, problem)

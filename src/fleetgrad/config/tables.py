@@ -55,10 +55,7 @@ class Table:
         try:
             return parse(self.columns[column])
         except cells.CellError as error:
-            raise self.create_error(error.row_index, column, error.problem) from error
-
-    def parse_integers(self, column: str) -> list[int]:
-        return self.parse_column(column, cells.parse_integers)
+            raise self.create_error(error.args[0], column, error.args[1]) from error
 
     def parse_numbers(self, column: str) -> list[float]:
         return self.parse_column(column, lambda texts: cells.parse_numbers(texts, self.delimiter == ","))

@@ -52,7 +52,9 @@ class _Tariff:
         self._table, self._roles = _SCHEMA.read_rows(Path(config.tariff_file), config.tariff_format)
         if not self._table.line_numbers:
             raise InputError(f"{config.tariff_file}: no rows below the header")
-        self.times = TimeColumns(self._table, self._roles, config.time_zone, config.tariff_format)
+        self.times = TimeColumns(
+            self._table, self._roles, config.time_zone, config.tariff_format, may_repeat=True
+        )
 
     def _parse_prices(self, table: Table) -> FloatArray:
         column = self._roles["price"]
@@ -101,10 +103,9 @@ class _Tariff:
             raise InputError(f"{self._table.path}: no row has {self._roles['weekday']}={_WEEKDAYS[day]}")
         days = np.arange(-1, 9)
         day_indexes, rows = np.nonzero(applies[days % 7])
-        offsets = days[day_indexes] * DAY_SECONDS
-        daily_starts, daily_ends = self.times.parse_daily_intervals()
-        starts = daily_starts[rows] + offsets
-        ends = _find_next_starts(starts) if daily_ends is None else daily_ends[rows] + offsets
+        daily = self.times.parse_intervals()
+        starts = days[day_indexes] * DAY_SECONDS + daily.starts[rows] % DAY_SECONDS
+        ends = _find_next_starts(starts) if daily.ends is None else starts + (daily.ends - daily.starts)[rows]
         order = _sort_used_rows(starts, _overlaps_hours(starts, ends, hours))
         week = self._create_steps(self._table.select_rows(rows[order]), starts[order], ends[order], hours)
         seconds = np.union1d(0, (week.starts - hours[0]) % HOUR_SECONDS)

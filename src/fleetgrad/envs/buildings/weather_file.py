@@ -1,6 +1,7 @@
 """Reading EnergyPlus weather (EPW): eight header lines, then comma-separated records in standard time."""
 
 import csv
+import re
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from statistics import fmean
@@ -20,8 +21,9 @@ _MIN_FIELD_COUNT = 15  # one more than are read, so that a truncated value is no
 
 
 def _find_time_zone(location: list[str]) -> float:
-    """Return the ninth field. The fields before it reveal a comma in a name, which would shift them."""
-    latitude, longitude, hours = map(float, location[6:9])
+    """Return the ninth field, or the third after the station number if a comma in a name has shifted that."""
+    station_index = next((i for i in (6, 7) if re.fullmatch(r" *\d{5,6} *", location[i])), 5)
+    latitude, longitude, hours = map(float, location[station_index + 1 : station_index + 4])
     if not (abs(latitude) <= 90 and abs(longitude) <= 360 and -12 <= hours <= 14 and hours % 0.25 == 0):
         raise ValueError(location)
     return hours

@@ -119,14 +119,14 @@ class _MeterFile:
         rows = rows.with_columns(
             pl.col(numbers).str.strip_chars(),
             pl.col("#extra").str.contains(r"\S"),
-            pl.exclude(*numbers, "#extra", "#line").fill_null("").cast(pl.Categorical),
+            pl.exclude(*numbers, "#extra", "#line").cast(pl.Categorical),
         ).filter(~pl.col(numbers[0]).str.contains(missing))
         rows = rows.with_columns(pl.col(numbers[1:]).fill_null("0"))
         return reduce(_convert_numbers, numbers, rows).collect(engine="streaming")
 
     def find_distinct_rows(self, names: list[str], *keys: str) -> tuple[Table, _Expander]:
         """Return the columns `names` of the first row with each value of `keys`, or else of `names`."""
-        key, *others = (pl.col(name).to_physical() for name in keys or names)
+        key, *others = ((pl.col(name).to_physical() + 1).fill_null(0) for name in keys or names)
         codes = self.frame.select(pl.col("#line").first().over(key, *others) if others else key).to_series()
         rows = self.frame[indexes := codes.arg_unique()]
         columns = {name: [normalize_spaces(text or "").strip() for text in rows[name]] for name in names}
@@ -177,6 +177,8 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
     table, expand_meters = file.find_distinct_rows([roles["meter"]])
     # A leading apostrophe keeps a spreadsheet from rounding a long ID.
     texts = [text.removeprefix("'") for text in table.columns[roles["meter"]]]
+    if "" in texts:
+        raise table.create_error(texts.index(""), roles["meter"], "expected the meter in every row")
     names, meter_indexes = np.unique(np.array(texts, object), return_inverse=True)
     if (size := len(names) * len(starts)) > MAX_READING_COUNT:
         raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")

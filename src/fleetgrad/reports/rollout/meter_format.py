@@ -1,5 +1,7 @@
 """The column names and units of interval meter exports, and the layouts of utilities' own exports."""
 
+import re
+
 from msgspec.structs import replace
 
 from fleetgrad.config.columns import TIME_PATTERNS, Schema
@@ -36,43 +38,41 @@ METER_SCHEMA = Schema(
     (("start", "end"), ("energy",)),
     "the --format file",
 )
-_FORMATS_BY_HEADER = {
-    # Green Button CSV, Smart Meter Texas, ESB Networks and UK Power Networks
-    "type_date_start_time_end_time": MeterFormat(ignored_columns=("COST", "NOTES"), is_day_first=False),
-    "usage_date_revision_date": MeterFormat(
-        {"meter": "ESIID", "date": "USAGE_DATE", "start": "USAGE_START_TIME", "end": "USAGE_END_TIME"},
-        ignored_columns=("REVISION_DATE", "ESTIMATED_ACTUAL"),
-        is_day_first=False,
-    ),
-    "read_type_read_date_and_end_time": MeterFormat(
-        {"meter": "MPRN", "end": "Read Date and End Time", "energy": "Read Value", "unit": "Read Type"},
-        ignored_columns=("Meter Serial Number",),
-        is_day_first=True,
-    ),
-    "stdortou_datetime_kwh_hh": MeterFormat(
-        {"meter": "LCLid", "end": "DateTime", "energy": "KWH/hh (per half hour)"},
-        ignored_columns=("stdorToU", "Acorn", "Acorn_grouped"),
-        time_zone="UTC",
-    ),
+_GREEN_BUTTON = MeterFormat(ignored_columns=("COST", "NOTES"), is_day_first=False)
+_SMART_METER_TEXAS = MeterFormat(
+    {"meter": "ESIID", "date": "USAGE_DATE", "start": "USAGE_START_TIME", "end": "USAGE_END_TIME"},
+    ignored_columns=("REVISION_DATE", "ESTIMATED_ACTUAL"),
+    is_day_first=False,
+)
+_ESB_NETWORKS = MeterFormat(
+    {"meter": "MPRN", "end": "Read Date and End Time", "energy": "Read Value", "unit": "Read Type"},
+    ignored_columns=("Meter Serial Number",),
+    is_day_first=True,
+)
+_UK_POWER_NETWORKS = MeterFormat(
+    {"meter": "LCLid", "end": "DateTime", "energy": "KWH/hh (per half hour)"},
+    ignored_columns=("stdorToU", "Acorn", "Acorn_grouped"),
+    time_zone="UTC",
+)
+_FORMATS_BY_PATTERN = {
+    "start_time.*electric_usage": _GREEN_BUTTON,
+    "usage_start_time": _SMART_METER_TEXAS,
+    "read_date_and_end_time": _ESB_NETWORKS,
+    "kwh_hh_per_half_hour": _UK_POWER_NETWORKS,
 }
 
 
-def complete_format(user_format: MeterFormat, first_lines: list[str]) -> MeterFormat:
-    """Add the settings of the utility whose header is in `first_lines`. Those of `user_format` prevail."""
-    text, user_names = (
-        normalize_name("".join(first_lines)),
-        set(map(normalize_name, user_format.columns.values())),
-    )
-    known = next((value for key, value in _FORMATS_BY_HEADER.items() if key in text), MeterFormat())
-    columns = {
-        role: header
-        for role, header in known.columns.items()
-        if (name := normalize_name(header)) in text and name not in user_names
-    }
+def complete_format(given: MeterFormat, first_lines: list[str]) -> MeterFormat:
+    """Add the settings of the utility whose header is in `first_lines`. The `given` ones take precedence."""
+    text = normalize_name("".join(line[:1000] for line in first_lines))
+    known = next((value for key, value in _FORMATS_BY_PATTERN.items() if re.search(key, text)), MeterFormat())
+    names = {role: normalize_name(header) for role, header in known.columns.items()}
+    used_names = set(map(normalize_name, given.columns.values()))
+    columns = {role: name for role, name in names.items() if name in text and name not in used_names}
     return replace(
-        user_format,
-        columns=columns | user_format.columns,
-        ignored_columns=known.ignored_columns + user_format.ignored_columns,
-        time_zone=user_format.time_zone or known.time_zone,
-        is_day_first=known.is_day_first if user_format.is_day_first is None else user_format.is_day_first,
+        given,
+        columns=columns | given.columns,
+        ignored_columns=known.ignored_columns + given.ignored_columns,
+        time_zone=given.time_zone or known.time_zone,
+        is_day_first=known.is_day_first if given.is_day_first is None else given.is_day_first,
     )
