@@ -197,6 +197,6 @@ def test_file_store_treats_any_damage_as_absence(tmp_path):
 def test_file_store_refuses_a_newer_format(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr("fleetgrad.agent.store.STATE_FORMAT_VERSION", 2)
-        FileStore(tmp_path).write("session", {})
+        FileStore(tmp_path).write("session", {"counter": 7})
     with pytest.raises(FleetgradError, match="has format 2"):
         FileStore(tmp_path).read("session")

@@ -1,7 +1,6 @@
 """Real runtimes, sockets and files against a live cluster with short rounds."""
 
 import contextlib
-import errno
 import functools
 import logging
 import random
@@ -16,7 +15,6 @@ import pytest
 
 from fleetgrad.agent.identity import write_identity
 from fleetgrad.agent.runtime import AgentRuntime
-from fleetgrad.agent.store import FileStore
 from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
 from fleetgrad.bench.controllers.relay import DelayRelay
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
@@ -85,20 +83,25 @@ def test_incompatible_firmware_is_reported(fleet, tmp_path, caplog):
         assert (runtime.refusal_reason, runtime.policy) == (RefusalReason.INCOMPATIBLE, None)
 
 
-def test_full_disk_stops_all_requests_until_there_is_space(fleet, monkeypatch):
-    failed_names = []
-
-    def fail_write(store, name, document):
-        failed_names.append(name)
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    monkeypatch.setattr(FileStore, "write", fail_write)
-    with fleet.create_runtime(fleet.enrol_identity("full"), **OPTIONS):
-        wait_until(lambda: failed_names)
-        fleet.client.get_status()  # takes as long as a reply to the unsaved request would
-        assert not fleet.logs["full"].round_trips
-        monkeypatch.undo()
-        wait_for_applied(fleet.logs["full"], 1)
+def test_device_with_a_full_disk_obeys_a_stop_also_after_a_restart(fleet, tmp_path):
+    identity = fleet.enrol_identity("full")
+    create_runtime = functools.partial(AgentRuntime, identity, tmp_path, BlockBasis(identity.spec), **OPTIONS)
+    fleet.client.set_rollout(1)
+    with create_runtime() as runtime:
+        wait_until(lambda: runtime.policy and runtime.policy.may_act)
+    links = [tmp_path / f".{name}.tmp" for name in ("session", "policy", "lease")]
+    with create_runtime() as runtime:
+        assert runtime.policy.may_act
+    for link in links:
+        link.symlink_to("/dev/full")
+    with create_runtime() as runtime:
+        wait_until(lambda: runtime.policy.may_act)
+        fleet.client.set_rollout(0)
+        wait_until(lambda: not runtime.policy.may_act)
+    for link in links:
+        link.unlink()
+    with create_runtime() as runtime:
+        assert not runtime.policy.may_act
 
 
 def test_example_controller_survives_sigkill_and_has_its_episodes_applied(fleet, tmp_path):

@@ -8,6 +8,8 @@ from pathlib import Path
 import numpy as np
 
 from fleetgrad.agent.identity import Identity, ReplicaAddress, convert_to_document
+from fleetgrad.agent.lease import Lease
+from fleetgrad.agent.sender import RELEASE
 from fleetgrad.estimation.advantages import compute_advantages
 from fleetgrad.estimation.estimator import compute_full_gradient
 from fleetgrad.estimation.trajectories import Trajectories
@@ -22,7 +24,10 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.codec import encode_reply, encode_request, join_datagrams
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import (
+    LEASE_SECONDS,
+    DeviceActivity,
     DeviceFault,
+    DeviceReport,
     DeviceSettings,
     Fetch,
     Outcome,
@@ -144,14 +149,35 @@ def create_full_size_vectors():
     }
 
 
+def create_lease_vectors(request, permission, stop, refusal):
+    lease, steps = Lease(LEASE_SECONDS), []
+    for reply, send_time, arrival_time, lease_seconds in [
+        (permission, 2, 3, 345_599),
+        (stop, 1, 5, 0),
+        (permission, 4, 6, 0),
+        (permission, 7, 607, 345_000),
+        (refusal, 345_000, 345_606, 1),
+        (refusal, 345_000, 345_607, 0),
+        (permission, 400_000, 400_001, 345_599),
+        (Refusal(RefusalReason.REVOKED, COOKIE), 400_002, 400_003, 0),
+        (permission, 400_004, 400_005, 0),
+    ]:
+        lease.record_reply(request, reply, send_time, arrival_time)
+        assert max(lease.expiry_time - arrival_time, 0) == lease_seconds
+        times = {"send_time": send_time, "arrival_time": arrival_time, "lease_seconds": lease_seconds}
+        steps.append({"plaintext": encode_reply(reply), **times})
+    return {"steps": steps}
+
+
 def create_message_vectors(keys, agent_id, update, encoded_gradient):
     submission = Submission(42, 119, {0: encoded_gradient, 1: encoded_gradient})
     queries = (Query(40, bytes(range(8))), Query(41, bytes(range(8, 16))))
     settings = DeviceSettings(0.25, (1.0, 1.5, 0.125))
+    report = DeviceReport(DeviceActivity.REFUSING, RELEASE)
     requests = [
         Request(SPEC.fingerprint, 7, COOKIE, 118, Fetch(0, 0, 0, 8), queries=queries, recovers_sequence=True),
         Request(SPEC.fingerprint, 8, COOKIE, 119, submission=submission, waits_for_outcome=True),
-        Request(SPEC.fingerprint, 9, COOKIE, 119, Fetch(119), settings_digest=settings.digest),
+        Request(SPEC.fingerprint, 9, COOKIE, 119, Fetch(119), settings_digest=settings.digest, report=report),
         Request(
             SPEC.fingerprint, 10, COOKIE, 119, Fetch(0), settings_digest=bytes(4), fault=DeviceFault.OTHER
         ),
@@ -183,6 +209,7 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         )
     reply_vectors[3]["settings_digest"] = settings.digest
     return {
+        "lease": create_lease_vectors(requests[0], replies[0], replies[3], replies[2]),
         "requests": request_vectors,
         "replies": reply_vectors,
         "http_response_body": join_datagrams([vector["datagram"] for vector in reply_vectors[:2]]),

@@ -312,7 +312,21 @@ def test_revocation_is_reported(fleet, enrol_device):
     device = enrol_device("revoked")
     device.fetch_policy()
     fleet.client.revoke_devices(["revoked"])
-    assert "REVOKED" in device.run_command("fetch", expected_status=1).error
+    result = device.run_command("fetch", expected_status=1)
+    assert "REVOKED" in result.error
+    assert result.lines == [{"may_act": False, "lease_seconds": 0}]
+
+
+def test_stop_is_reported_with_a_full_disk(fleet, enrol_device):
+    device = enrol_device("full")
+    fleet.client.set_rollout(1)
+    assert 96 * 3600 - 120 < device.fetch_policy().lease_seconds <= 96 * 3600
+    for name in ("session", "policy", "job", "output"):
+        (device.state_directory / f"{name}.new").symlink_to("/dev/full")
+    fleet.client.set_rollout(0)
+    assert not device.fetch_policy().may_act
+    result = device.run_command("fetch", "--parameters", device.state_directory / "output", expected_status=1)
+    assert result.lines == [{"may_act": False, "lease_seconds": 0}]
 
 
 def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_large_scale(

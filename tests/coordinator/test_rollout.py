@@ -1,3 +1,6 @@
+import itertools
+import random
+
 import pytest
 
 from fleetgrad.coordinator.entries import Rollout
@@ -50,3 +53,45 @@ def test_exclusion_lasts_until_a_command_names_its_labels():
         rollout = change_rollout(rollout, fraction, labels, False, "")
         shares = [find_share(rollout, device_labels) for device_labels in (north, hospital, north | hospital)]
         assert [share.fraction for share in shares] == expected_fractions
+
+
+def test_exception_to_an_exclusion_outlasts_a_command_for_other_devices():
+    northern_hospital = {"region": "north", "type": "hospital"}
+    rollout = None
+    for fraction, labels in [
+        (0.0, {"type": "hospital"}),
+        (0.5, northern_hospital),
+        (0.3, {"region": "south"}),
+    ]:
+        rollout = change_rollout(rollout, fraction, labels, False, "")
+    assert find_share(rollout, northern_hospital).fraction == 0.5
+    assert find_share(rollout, {"region": "south", "type": "hospital"}).fraction == 0
+
+
+@pytest.mark.parametrize("max_exclusion_count", [1, 8])
+def test_random_commands_follow_the_documented_rule(max_exclusion_count):
+    """Where exclusions overlap, a device may stay excluded although the rule would let it act."""
+    label_sets = [
+        {key: value for key, value in zip("abc", values, strict=True) if value}
+        for values in itertools.product(("", "1", "2"), repeat=3)
+    ]
+    for seed in range(300):
+        rng, rollout, exclusion_count = random.Random(seed), None, 0
+        fractions, exclusions = [1.0] * len(label_sets), [[] for _ in label_sets]
+        for _ in range(8):
+            labels = rng.choices(label_sets, [2.0 ** -len(labels) for labels in label_sets])[0]
+            fraction = 0.0 if exclusion_count < max_exclusion_count and rng.random() < 0.4 else rng.random()
+            exclusion_count += not fraction
+            previous, rollout = rollout, change_rollout(rollout, fraction, labels, False, "")
+            for index, device in enumerate(label_sets):
+                actual = find_share(rollout, device).fraction
+                if not labels.items() <= device.items():
+                    assert actual == find_share(previous, device).fraction, seed
+                    continue
+                fractions[index] = fraction
+                if fraction:
+                    exclusions[index] = [e for e in exclusions[index] if not e.items() <= labels.items()]
+                elif labels:
+                    exclusions[index].append(labels)
+                expected = 0 if exclusions[index] else fractions[index]
+                assert actual == expected or (actual == 0 and max_exclusion_count > 1), seed

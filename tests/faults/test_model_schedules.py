@@ -5,10 +5,10 @@ from tests.faults.model.schedule import run_fault_schedule
 SEEDS_PER_TEST = 100
 
 
-def assert_promises_hold(seeds, faulty_round_count, has_icmp_errors=False):
+def assert_promises_hold(seeds, faulty_round_count, has_icmp_errors=False, has_lease_faults=False):
     for seed in seeds:
-        result = run_fault_schedule(seed, faulty_round_count, has_icmp_errors)
-        call = f"run_fault_schedule({seed}, {faulty_round_count}, {has_icmp_errors})"
+        result = run_fault_schedule(seed, faulty_round_count, has_icmp_errors, has_lease_faults)
+        call = f"run_fault_schedule({seed}, {faulty_round_count}, {has_icmp_errors}, {has_lease_faults})"
         assert result.report.list_examples() == [], call
         assert result.unrecovered_agents == [], call
 
@@ -34,6 +34,14 @@ def test_long_schedules_keep_every_promise_and_recover(first_seed):
 def test_schedules_with_icmp_errors_keep_every_promise_and_recover():
     assert run_fault_schedule(20_000, 30, has_icmp_errors=True) != run_fault_schedule(20_000, 30)
     assert_promises_hold(range(20_000, 20_000 + SEEDS_PER_TEST), faulty_round_count=30, has_icmp_errors=True)
+
+
+@pytest.mark.parametrize(
+    ("seeds", "faulty_round_count"),
+    [(range(30_000, 30_040), 10), pytest.param(range(31_000, 31_300), 30, marks=pytest.mark.fault)],
+)
+def test_schedules_with_lease_faults_keep_every_promise_and_recover(seeds, faulty_round_count):
+    assert_promises_hold(seeds, faulty_round_count, has_lease_faults=True)
 
 
 def test_agent_recovers_from_a_restart_after_many_lost_fetches():

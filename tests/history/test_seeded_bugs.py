@@ -1,14 +1,19 @@
 """The model's schedules and the checker together find bugs that are patched into the real core."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
+from fleetgrad.agent.lease import Lease
+from fleetgrad.agent.persistence import Persistence
 from fleetgrad.coordinator import commit, rounds
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import PendingSubmissions
 from fleetgrad.protocol.messages import Outcome, OutcomeCode
 from fleetgrad.storage import archive_schema
 from fleetgrad.storage.archive import Archive
+from tests.faults.model import clients
 from tests.faults.model.schedule import run_fault_schedule
 
 MAX_SEED_COUNT = 40
@@ -103,6 +108,66 @@ def test_seeded_bug_is_found(monkeypatch, seed_bug, expected_promise):
     monkeypatch.setattr(commit, "validate_entry", lambda *_: None)
     seed_bug(monkeypatch)
     reports = (run_fault_schedule(seed).report for seed in range(MAX_SEED_COUNT))
+    assert any(expected_promise in report.list_violated_promises() for report in reports)
+
+
+def permit_revoked_device(monkeypatch):
+    add_device_settings = Gateway._add_device_settings
+
+    def add_permission(gateway, exchange, reply):
+        add_device_settings(gateway, exchange, reply)
+        reply.may_act |= exchange.session.is_revoked
+
+    monkeypatch.setattr(Gateway, "_add_device_settings", add_permission)
+
+
+def renew_from_delayed_reply(monkeypatch):
+    record_reply = Lease.record_reply
+
+    def forget_stop_time(lease, *arguments):
+        lease._stop_time = -math.inf
+        record_reply(lease, *arguments)
+
+    monkeypatch.setattr(Lease, "record_reply", forget_stop_time)
+
+
+def need_free_space_for_stop(monkeypatch):
+    write = clients._MemoryStore.write
+    monkeypatch.setattr(
+        clients._MemoryStore, "write", lambda store, *arguments: store.is_full or write(store, *arguments)
+    )
+
+
+def ignore_expiry(monkeypatch):
+    initialize_lease = Lease.__init__
+    monkeypatch.setattr(Lease, "__init__", lambda lease, _: initialize_lease(lease, 1e9))
+
+
+def renew_at_restart(monkeypatch):
+    restore_state = Persistence.restore_state
+
+    def restore_permission(persistence, now):
+        restore_state(persistence, now)
+        if persistence._sync.installed:
+            persistence._restored_expiry_time = now + 60
+
+    monkeypatch.setattr(Persistence, "restore_state", restore_permission)
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "expected_promise"),
+    [
+        (permit_revoked_device, "permission_committed"),
+        (read_without_confirmation, "permission_committed"),
+        (renew_from_delayed_reply, "permission_leased"),
+        (need_free_space_for_stop, "permission_leased"),
+        (ignore_expiry, "permission_leased"),
+        (renew_at_restart, "permission_leased"),
+    ],
+)
+def test_seeded_permission_bug_is_found(monkeypatch, seed_bug, expected_promise):
+    seed_bug(monkeypatch)
+    reports = (run_fault_schedule(seed, 30, has_lease_faults=True).report for seed in range(MAX_SEED_COUNT))
     assert any(expected_promise in report.list_violated_promises() for report in reports)
 
 

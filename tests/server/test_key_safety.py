@@ -6,10 +6,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from msgspec.structs import replace
 
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.bench.scale import run_scale_benchmark
 from fleetgrad.coordinator.entries import Device
+from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.deployment.enrolment import enrol_from_file, rotate_device_key
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
@@ -137,7 +139,9 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
     with LocalCluster(original, JOB):
         admin = AdminClient(original)
         admin.enrol_devices(Device(name, os.urandom(32)) for name in ("revoked", "rotated"))
+        admin.roll_back_policy(0)
         run_command(original, "backup", "create", tmp_path / "backup")
+        admin.roll_back_policy(0)
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
             patch.setattr(admin_client, "write_receipt", raise_interrupt)
             enrol_from_file(admin, path, tmp_path / "keys")
@@ -148,14 +152,18 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
         admin.set_quarantine(["late"], is_release=True)
         admin.set_rollout(0, {"type": "hospital"})
         admin.set_rollout(0.01)
-        expected_rollout = admin.get_rollout()
+        expected_rollout = replace(admin.get_rollout(), fraction=0.0, reason=RESTORE_REASON)
         expected_devices = list(admin.iterate_devices({}))
         with pytest.raises(InputError, match="replica-0 of the backup's cluster still runs"):
             run_command(tmp_path / "complete", *restore)
 
     report = run_command(tmp_path / "complete", *restore)
     assert (report["reapplied_enrolment_count"], report["reapplied_revocation_count"]) == (2, 1)
+    assert (report["backup_version"], report["source_version"]) == (1, 0)
     with LocalCluster(tmp_path / "complete"):
+        unrecorded_path = write_names(tmp_path / "unrecorded.csv", ["unrecorded"])
+        with pytest.raises(InputError, match="'unrecorded' may have a key that the restore"):
+            enrol_from_file(AdminClient(tmp_path / "complete"), unrecorded_path, tmp_path / "empty")
         assert run_command(tmp_path / "complete", *enrol, tmp_path / "empty")["provisioned_count"] == 0
         assert list(AdminClient(tmp_path / "complete").iterate_devices({})) == expected_devices
         assert AdminClient(tmp_path / "complete").get_rollout() == expected_rollout

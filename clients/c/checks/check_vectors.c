@@ -121,6 +121,8 @@ static void check_request(const char *vector) {
         request.settings = &settings;
         request.fault = (uint8_t)get_unsigned(fields, "fault");
     }
+    request.has_report = *get_member(fields, "report") == '[';
+    request.activity = FG_ACTIVITY_REFUSING;
     FOR_EACH(query, get_member(fields, "queries")) {
         CHECK(++request.query_count <= FG_MAX_QUERY_COUNT);
         request.queries[index].sequence = (uint32_t)get_unsigned(query, "sequence");
@@ -217,6 +219,20 @@ static void check_reply(const char *vector) {
         CHECK(reply.part.part_index == get_unsigned(part, "part_index"));
         check_bytes(part, "policy_digest", reply.part.header.policy_digest, FG_HASH_SIZE);
         check_bytes(part, "data", reply.part.data, reply.part.data_size);
+    }
+}
+
+static void check_lease(const char *vector) {
+    const char *step;
+    fg_lease lease;
+    fg_init_lease(&lease, false);
+    FOR_EACH(step, get_member(vector, "steps")) {
+        byte_string plaintext = get_bytes(step, "plaintext");
+        int64_t now = 1000 * (int64_t)get_unsigned(step, "arrival_time");
+        fg_reply reply;
+        CHECK(fg_decode_reply(plaintext.data, plaintext.size, &reply) == FG_OK);
+        fg_update_lease(&lease, true, &reply, 1000 * (int64_t)get_unsigned(step, "send_time"), now);
+        CHECK(fg_get_lease_seconds(&lease, now) == get_unsigned(step, "lease_seconds"));
     }
 }
 
@@ -402,6 +418,7 @@ int main(int argument_count, char **arguments) {
         {"keys", check_keys},
         {"requests", check_request},
         {"replies", check_reply},
+        {"lease", check_lease},
         {"http_response_body", check_http_body},
         {"updates", check_update},
         {"basis", check_basis},

@@ -34,6 +34,7 @@ void init_connection(udp_connection *connection, const provisioning *device, sta
         .deadline = get_monotonic_milliseconds() + 1000 * (int64_t)timeout_seconds,
         .sockets = {{.fd = -1, .events = POLLIN}, {.fd = -1, .events = POLLIN}},
     };
+    fg_init_lease(&connection->lease, store->revocation->is_revoked);
 }
 
 void cancel_requests(udp_connection *connection) {
@@ -111,6 +112,8 @@ static void send_request(udp_connection *connection, fg_request *request) {
     request->highest_version_seen = session->highest_version_seen;
     request->settings = connection->store->job->accepts_status ? &connection->store->job->settings : NULL;
     request->fault = connection->fault;
+    request->has_report = request->fetch.part_count && !connection->omits_report;
+    request->activity = connection->activity;
     memcpy(request->cookie, session->cookie, FG_COOKIE_SIZE);
     /* The counter and the submission are durable before the request is sent. */
     save_session(connection->store);
@@ -118,6 +121,8 @@ static void send_request(udp_connection *connection, fg_request *request) {
     sent_request *sent = &connection->in_flight[connection->sent_count++ % MAX_IN_FLIGHT_COUNT];
     randombytes_buf(sent->nonce, FG_NONCE_SIZE);
     sent->send_time = get_monotonic_milliseconds();
+    sent->has_fetch = request->fetch.part_count;
+    sent->has_report = request->has_report;
     uint8_t plaintext[FG_MAX_REQUEST_SIZE], datagram[FG_MAX_DATAGRAM_SIZE];
     size_t size;
     if (fg_encode_request(&connection->device->model, request, plaintext, &size) != FG_OK ||
@@ -126,8 +131,8 @@ static void send_request(udp_connection *connection, fg_request *request) {
     send_datagram(connection, datagram, size);
 }
 
-/* Returns whether the next datagram of a socket is a valid reply to a request in flight. */
-static bool read_reply(udp_connection *connection, int descriptor, fg_reply *reply) {
+/* Returns the request in flight that the next datagram of a socket is a valid reply to, or NULL. */
+static const sent_request *read_reply(udp_connection *connection, int descriptor, fg_reply *reply) {
     uint8_t datagram[FG_MAX_DATAGRAM_SIZE + 1], nonce[FG_NONCE_SIZE],
         *plaintext = connection->reply_plaintext;
     ssize_t datagram_size = recv(descriptor, datagram, sizeof datagram, MSG_DONTWAIT);
@@ -136,29 +141,41 @@ static bool read_reply(udp_connection *connection, int descriptor, fg_reply *rep
         fg_open_reply(&connection->device->keys, datagram, (size_t)datagram_size, nonce, plaintext, &size) !=
             FG_OK ||
         fg_decode_reply(plaintext, size, reply) != FG_OK)
-        return false;
+        return NULL;
     for (size_t index = 0; index < connection->sent_count && index < MAX_IN_FLIGHT_COUNT; index++)
         if (memcmp(connection->in_flight[index].nonce, nonce, FG_NONCE_SIZE) == 0) {
             connection->round_trip_milliseconds =
                 get_monotonic_milliseconds() - connection->in_flight[index].send_time;
-            return true;
+            return &connection->in_flight[index];
         }
-    return false;
+    return NULL;
 }
 
-static bool receive_reply(udp_connection *connection, int64_t end_time, fg_reply *reply) {
+static const sent_request *receive_reply(udp_connection *connection, int64_t end_time, fg_reply *reply) {
+    const sent_request *sent;
     for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;) {
         if (poll(connection->sockets, 2, timeout) <= 0)
             continue;
         for (size_t index = 0; index < 2; index++)
             if (connection->sockets[index].revents &&
-                read_reply(connection, connection->sockets[index].fd, reply)) {
+                (sent = read_reply(connection, connection->sockets[index].fd, reply))) {
                 connection->reply_family = index ? AF_INET6 : AF_INET;
                 connection->is_silent = false;
-                return true;
+                return sent;
             }
     }
-    return false;
+    return NULL;
+}
+
+static void update_lease(udp_connection *connection, const sent_request *sent, const fg_reply *reply) {
+    fg_lease *lease = &connection->lease;
+    int64_t now = get_monotonic_milliseconds();
+    if (fg_update_lease(lease, sent->has_fetch, reply, sent->send_time, now) && sent->has_fetch)
+        set_error_result("{\"may_act\": false, \"lease_seconds\": 0}");
+    if (lease->is_revoked && !connection->store->revocation->is_revoked) {
+        connection->store->revocation->is_revoked = true;
+        save_revocation(connection->store);
+    }
 }
 
 static void schedule_retry(retry_state *retry, int64_t delay_milliseconds, bool needs_failover) {
@@ -215,9 +232,14 @@ void exchange_request(udp_connection *connection, fg_request *request, reply_han
         send_request(connection, request);
         connection->is_silent = true;
         schedule_retry(&retry, retry.backoff_milliseconds + 2 * connection->round_trip_milliseconds, true);
-        for (fg_reply reply; receive_reply(connection, retry.retry_time, &reply);) {
+        const sent_request *sent;
+        for (fg_reply reply; (sent = receive_reply(connection, retry.retry_time, &reply));) {
+            update_lease(connection, sent, &reply);
             memcpy(connection->store->session->cookie, reply.cookie, FG_COOKIE_SIZE);
-            if (reply.refusal_reason != FG_SERVED) {
+            if (reply.refusal_reason == FG_REFUSAL_MALFORMED && sent->has_report) {
+                connection->omits_report = true;
+                schedule_retry(&retry, 0, false);
+            } else if (reply.refusal_reason != FG_SERVED) {
                 handle_refusal(connection, &reply, request, &retry);
             } else if (handle_reply(context, &reply, request)) {
                 connection->last_failure = "the outcome is not terminal yet";

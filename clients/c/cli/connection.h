@@ -13,6 +13,7 @@ enum {
 typedef struct {
     uint8_t nonce[FG_NONCE_SIZE];
     int64_t send_time;
+    bool has_fetch, has_report;
 } sent_request;
 
 /* Times are monotonic milliseconds. */
@@ -20,6 +21,9 @@ typedef struct {
     const provisioning *device;
     state_store *store;
     uint8_t fault;
+    fg_activity activity;
+    bool omits_report; /* A replica of a release before 0.6.0 has refused it. */
+    fg_lease lease;
     uint32_t timeout_seconds;
     int64_t deadline, round_trip_milliseconds;
     struct pollfd sockets[2]; /* IPv4 and IPv6. */

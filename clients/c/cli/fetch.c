@@ -10,7 +10,7 @@ typedef struct {
     session_record *session;
     fg_download download;
     uint64_t highest_version_seen;
-    bool is_rolled_back, may_act;
+    bool is_rolled_back;
 } fetch_context;
 
 /* The settings are saved before the version that they belong to. */
@@ -36,7 +36,6 @@ static bool handle_part(void *argument, const fg_reply *reply, fg_request *reque
     record_settings(context->store, reply);
     if (reply->needs_settings)
         return !request->settings; /* Fetch again, unless the latest request has a status section. */
-    context->may_act = reply->may_act;
     fg_status status = fg_add_part(&context->download, &reply->part);
     if (status == FG_TOO_LARGE)
         exit_with_error("part_count=%" PRIu16 " exceeds max_part_count=%zu", header->part_count,
@@ -75,6 +74,7 @@ fetch_result fetch_policy(udp_connection *connection) {
     size_t max_part_count = fg_get_max_part_count(model);
     uint8_t *data = allocate_zeroed(max_part_count, FG_PART_SIZE);
     bool *is_part_received = allocate_zeroed(max_part_count, sizeof(bool));
+    connection->store->requires_writes = false;
     if (context.session->highest_version_seen < policy->version)
         context.session->highest_version_seen = policy->version;
     context.highest_version_seen = context.session->highest_version_seen;
@@ -98,5 +98,5 @@ fetch_result fetch_policy(udp_connection *connection) {
         save_policy(connection->store);
     free(data);
     free(is_part_received);
-    return (fetch_result){header->part_count, context.is_rolled_back, context.may_act};
+    return (fetch_result){header->part_count, context.is_rolled_back};
 }

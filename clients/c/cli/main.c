@@ -19,7 +19,8 @@ enum {
 
 static const char USAGE[] =
     "usage: fleetgrad-client fetch PROVISIONING_FILE STATE_DIRECTORY [--parameters OUTPUT_FILE]\n"
-    "           [--observation FILE] [--initial-parameters FILE] [--fault N] [--timeout-seconds N]\n"
+    "           [--observation FILE] [--initial-parameters FILE] [--fault N] [--activity N]\n"
+    "           [--timeout-seconds N]\n"
     "       fleetgrad-client submit PROVISIONING_FILE STATE_DIRECTORY --gradient FILE --base-version N\n"
     "           [--timeout-seconds N]\n"
     "Each FILE is a flat vector of little-endian f32.";
@@ -27,7 +28,7 @@ static const char USAGE[] =
 typedef struct {
     bool is_fetch;
     const char *parameters_path, *observation_path, *initial_parameters_path, *gradient_path;
-    const char *base_version, *fault, *timeout_seconds;
+    const char *base_version, *fault, *activity, *timeout_seconds;
 } command_options;
 
 static command_options parse_options(int argument_count, char **arguments) {
@@ -42,6 +43,7 @@ static command_options parse_options(int argument_count, char **arguments) {
         {"--observation", &options.observation_path, options.is_fetch},
         {"--initial-parameters", &options.initial_parameters_path, options.is_fetch},
         {"--fault", &options.fault, options.is_fetch},
+        {"--activity", &options.activity, options.is_fetch},
         {"--gradient", &options.gradient_path, !options.is_fetch},
         {"--base-version", &options.base_version, !options.is_fetch},
         {"--timeout-seconds", &options.timeout_seconds, true},
@@ -103,7 +105,7 @@ static void print_settings(const fg_settings *settings) {
 }
 
 static void print_policy(const fg_model *model, const state_store *store, fetch_result result,
-                         const float *action) {
+                         uint32_t lease_seconds, const float *action) {
     const policy_record *policy = store->policy;
     uint8_t digest[FG_HASH_SIZE];
     char hexadecimal[2 * FG_HASH_SIZE + 1];
@@ -111,7 +113,8 @@ static void print_policy(const fg_model *model, const state_store *store, fetch_
     printf("{\"version\": %" PRIu64 ", \"policy_digest\": \"%s\", \"part_count\": %zu", policy->version,
            sodium_bin2hex(hexadecimal, sizeof hexadecimal, digest, sizeof digest), result.part_count);
     printf(", \"is_rolled_back\": %s", result.is_rolled_back ? "true" : "false");
-    printf(", \"may_act\": %s", result.may_act ? "true" : "false");
+    printf(", \"may_act\": %s", lease_seconds ? "true" : "false");
+    printf(", \"lease_seconds\": %" PRIu32, lease_seconds);
     print_settings(&store->job->settings);
     size_t value_count = !action ? 0 : model->spec.is_discrete ? 1 : model->spec.action_size;
     for (size_t index = 0; index < value_count; index++)
@@ -136,8 +139,9 @@ static int run_fetch(udp_connection *connection, const command_options *options)
         exit_with_error("%s does not match initial_weights_digest", options->initial_parameters_path);
     float *action = observation ? compute_action(model, parameters, observation) : NULL;
     if (options->parameters_path)
-        replace_file(options->parameters_path, parameters, model->parameter_count * sizeof(float));
-    print_policy(model, connection->store, result, action);
+        replace_file(options->parameters_path, parameters, model->parameter_count * sizeof(float), true);
+    uint32_t lease_seconds = fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds());
+    print_policy(model, connection->store, result, lease_seconds, action);
 
     free(action);
     free(workspace);
@@ -174,5 +178,7 @@ int main(int argument_count, char **arguments) {
     init_connection(&connection, &device, &store, timeout_seconds);
     if (options.fault)
         connection.fault = (uint8_t)parse_unsigned("fault", options.fault, UINT8_MAX);
+    if (options.activity)
+        connection.activity = (fg_activity)parse_unsigned("activity", options.activity, FG_ACTIVITY_FAULTY);
     return options.is_fetch ? run_fetch(&connection, &options) : run_submit(&connection, &options);
 }

@@ -7,10 +7,9 @@
 typedef struct {
     size_t part_count;
     bool is_rolled_back; /* A rollback was committed since the last completed fetch. */
-    bool may_act;
 } fetch_result;
 
-/* Downloads, verifies and saves the latest policy, with the job's settings. */
+/* Downloads, verifies and saves the latest policy, with the job's settings. A full disk does not stop it. */
 fetch_result fetch_policy(udp_connection *connection);
 
 /* Submits gradient[parameter_count] unless it is the saved submission, then prints and returns its terminal

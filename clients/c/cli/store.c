@@ -65,9 +65,9 @@ static void *load_record(const char *path, size_t size, const record_owner *owne
     return record;
 }
 
-static void save_record(const char *path, void *record, size_t size) {
+static void save_record(const char *path, void *record, size_t size, bool is_required) {
     compute_checksum(record, size, ((record_header *)record)->checksum);
-    replace_file(path, record, size);
+    replace_file(path, record, size, is_required);
 }
 
 /* Versions and outcomes are valid in one cluster only, and the holder of a leaked key can forge them. */
@@ -82,6 +82,8 @@ static void discard_cluster_state(state_store *store) {
     save_session(store);
     save_policy(store);
     save_job(store);
+    store->revocation->is_revoked = false;
+    save_revocation(store);
 }
 
 /* Releases up to 0.3.0 saved no server_record, so their state is assigned to the current key. */
@@ -95,7 +97,7 @@ static void bind_to_server_key(state_store *store, const char *directory, const 
         }
         /* Saved last, so that the next start repeats an interrupted discard. */
         memcpy(server->server_public_key, key, FG_KEY_SIZE);
-        save_record(path, server, sizeof *server);
+        save_record(path, server, sizeof *server, true);
     }
     free(server);
     free(path);
@@ -112,6 +114,9 @@ void open_store(state_store *store, const char *directory, const provisioning *d
     store->policy = load_record(store->policy_path, store->policy_size, &owner);
     store->job_path = join_strings(directory, "/job");
     store->job = load_record(store->job_path, sizeof *store->job, &owner);
+    store->revocation_path = join_strings(directory, "/revocation");
+    store->revocation = load_record(store->revocation_path, sizeof *store->revocation, &owner);
+    store->requires_writes = true;
     /* Only a misused key takes the counter this far. With a new key it must start again. */
     if (store->session->last_counter > UINT32_MAX / 2)
         store->session->last_counter = 0;
@@ -119,13 +124,17 @@ void open_store(state_store *store, const char *directory, const provisioning *d
 }
 
 void save_session(state_store *store) {
-    save_record(store->session_path, store->session, sizeof *store->session);
+    save_record(store->session_path, store->session, sizeof *store->session, store->requires_writes);
 }
 
 void save_job(state_store *store) {
-    save_record(store->job_path, store->job, sizeof *store->job);
+    save_record(store->job_path, store->job, sizeof *store->job, store->requires_writes);
+}
+
+void save_revocation(state_store *store) {
+    save_record(store->revocation_path, store->revocation, sizeof *store->revocation, store->requires_writes);
 }
 
 void save_policy(state_store *store) {
-    save_record(store->policy_path, store->policy, store->policy_size);
+    save_record(store->policy_path, store->policy, store->policy_size, store->requires_writes);
 }

@@ -40,7 +40,14 @@ typedef struct {
 } job_record;
 
 typedef struct {
-    char *session_path, *policy_path, *job_path;
+    record_header header;
+    bool is_revoked;
+} revocation_record;
+
+typedef struct {
+    bool requires_writes; /* If false, a failed write is only a warning. */
+    char *session_path, *policy_path, *job_path, *revocation_path;
+    revocation_record *revocation;
     job_record *job;
     session_record *session;
     policy_record *policy;
@@ -53,5 +60,6 @@ void open_store(state_store *store, const char *directory, const provisioning *d
 void save_session(state_store *store);
 void save_policy(state_store *store);
 void save_job(state_store *store);
+void save_revocation(state_store *store);
 
 #endif

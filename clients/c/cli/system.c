@@ -10,7 +10,15 @@
 #include <time.h>
 #include <unistd.h>
 
+static const char *error_result;
+
+void set_error_result(const char *line) {
+    error_result = line;
+}
+
 void exit_with_error(const char *format, ...) {
+    if (error_result)
+        puts(error_result);
     va_list arguments;
     va_start(arguments, format);
     fputs("error: ", stderr);
@@ -57,18 +65,26 @@ void sync_parent_directory(const char *path) {
     free(path_copy);
 }
 
-void replace_file(const char *path, const void *data, size_t size) {
+void replace_file(const char *path, const void *data, size_t size, bool is_required) {
     char *temporary_path = join_strings(path, ".new");
     FILE *file = fopen(temporary_path, "wb");
-    if (!file || fwrite(data, 1, size, file) != size || fflush(file) != 0 || fsync(fileno(file)) != 0 ||
-        fclose(file) != 0 || rename(temporary_path, path) != 0)
+    bool is_written =
+        file && fwrite(data, 1, size, file) == size && fflush(file) == 0 && fsync(fileno(file)) == 0;
+    if (file && fclose(file) == 0 && is_written && rename(temporary_path, path) == 0)
+        sync_parent_directory(path);
+    else if (is_required)
         exit_with_error("cannot write %s: %s", path, strerror(errno));
-    sync_parent_directory(path);
+    else
+        fprintf(stderr, "warning: cannot write %s: %s\n", path, strerror(errno));
     free(temporary_path);
 }
 
 int64_t get_monotonic_milliseconds(void) {
     struct timespec now;
+#ifdef CLOCK_BOOTTIME
+    clock_gettime(CLOCK_BOOTTIME, &now);
+#else
     clock_gettime(CLOCK_MONOTONIC, &now);
+#endif
     return (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
 }

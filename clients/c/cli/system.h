@@ -2,18 +2,22 @@
 #ifndef FLEETGRAD_SYSTEM_H
 #define FLEETGRAD_SYSTEM_H
 
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
 _Noreturn void exit_with_error(const char *format, ...) __attribute__((format(printf, 1, 2)));
+
+/* Sets a line that exit_with_error also prints, on standard output. */
+void set_error_result(const char *line);
 
 void *allocate_zeroed(size_t count, size_t element_size);
 
 /* Returns the content of a file, followed by a zero byte. The caller frees it. */
 void *read_file(const char *path, size_t max_size, size_t *size);
 
-/* Replaces a file atomically and durably. */
-void replace_file(const char *path, const void *data, size_t size);
+/* Replaces a file atomically and durably. Unless `is_required`, a failed write is only a warning. */
+void replace_file(const char *path, const void *data, size_t size, bool is_required);
 
 /* Makes the directory entry of `path` durable. */
 void sync_parent_directory(const char *path);

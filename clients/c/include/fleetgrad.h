@@ -9,6 +9,9 @@
 #include <stddef.h>
 #include <stdint.h>
 
+#define FG_RELEASE {0, 5, 0}
+#define FG_LEASE_SECONDS (96 * 3600L)
+
 enum {
     FG_KEY_SIZE = 32,
     FG_HASH_SIZE = 16,
@@ -121,6 +124,17 @@ typedef enum {
     FG_REFUSAL_REVOKED,
 } fg_refusal_reason;
 
+/* What chose the device's last action. */
+typedef enum {
+    FG_ACTIVITY_UNKNOWN,
+    FG_ACTIVITY_LATEST_VERSION,
+    FG_ACTIVITY_OLDER_VERSION,
+    FG_ACTIVITY_REFUSING,
+    FG_ACTIVITY_OVERRIDDEN,
+    FG_ACTIVITY_OFF,
+    FG_ACTIVITY_FAULTY,
+} fg_activity;
+
 /* The job's exploration and reward. All zero until a reply has brought them. */
 typedef struct {
     uint8_t digest[FG_SETTINGS_DIGEST_SIZE];
@@ -163,6 +177,8 @@ typedef struct {
     const fg_submission *submission; /* NULL if there is none. */
     const fg_settings *settings; /* NULL omits the status section, as required until accepts_status. */
     uint8_t fault;               /* In the status section: why gradients are withheld, or 0. */
+    bool has_report;             /* Set it in each fetch. After FG_REFUSAL_MALFORMED, retry without. */
+    fg_activity activity;
 } fg_request;
 
 typedef struct {
@@ -207,7 +223,7 @@ typedef struct {
     bool accepts_status, has_settings;
     bool needs_settings; /* Fetch with a status section before you compute a gradient. */
     fg_settings settings;
-    bool may_act; /* If false, keep the building's own schedule. */
+    bool may_act; /* Act on fg_get_lease_seconds instead: replies can be reordered. */
 } fg_reply;
 
 /* `gradients` has one or two elements, by ascending block_index. */
@@ -233,6 +249,23 @@ uint64_t fg_get_slot_round(const fg_schedule *schedule, size_t slot_index);
  * that version is stale. Returns 1 or 2. */
 size_t fg_select_blocks(const fg_model *model, const fg_schedule *schedule, uint64_t base_version,
                         uint16_t block_indexes[2]);
+
+/* Permission to act. Times are milliseconds on a monotonic clock that also counts during suspension. */
+
+typedef struct {
+    int64_t expiry_time, stop_time;
+    bool is_revoked; /* Permanent: save it. The times are invalid after a restart. */
+} fg_lease;
+
+/* Starts without permission. */
+void fg_init_lease(fg_lease *lease, bool is_revoked);
+
+/* Call it with every reply and refusal. `has_fetch` and `send_time` describe the request that it answers.
+ * Returns true if the device must stop acting. */
+bool fg_update_lease(fg_lease *lease, bool has_fetch, const fg_reply *reply, int64_t send_time, int64_t now);
+
+/* Returns for how long the device may still act. */
+uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 
 /* Download of an update */
 

@@ -9,7 +9,8 @@ enum {
     HAS_SUBMISSION = 2,
     WAITS_FOR_OUTCOME = 4,
     RECOVERS_SEQUENCE = 8,
-    HAS_STATUS = 16
+    HAS_STATUS = 16,
+    HAS_REPORT = 32
 };
 enum {
     HAS_PART = 1,
@@ -59,7 +60,8 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
         return FG_INVALID_ARGUMENT;
     int flags = (fetch->part_count ? HAS_FETCH : 0) | (submission ? HAS_SUBMISSION : 0) |
                 (request->waits_for_outcome ? WAITS_FOR_OUTCOME : 0) |
-                (request->recovers_sequence ? RECOVERS_SEQUENCE : 0) | (request->settings ? HAS_STATUS : 0);
+                (request->recovers_sequence ? RECOVERS_SEQUENCE : 0) | (request->settings ? HAS_STATUS : 0) |
+                (request->has_report ? HAS_REPORT : 0);
     memset(plaintext, 0, FG_MAX_REQUEST_SIZE);
     fg_writer writer = {.data = plaintext, .capacity = FG_MAX_REQUEST_SIZE};
     fg_write_integer(&writer, MESSAGE_VERSION, 1);
@@ -72,6 +74,11 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
     if (request->settings) {
         fg_write_bytes(&writer, request->settings->digest, FG_SETTINGS_DIGEST_SIZE);
         fg_write_integer(&writer, request->fault, 1);
+    }
+    if (request->has_report) {
+        const uint8_t release[] = FG_RELEASE;
+        fg_write_integer(&writer, request->activity, 1);
+        fg_write_bytes(&writer, release, sizeof release);
     }
     for (size_t index = 0; index < request->query_count; index++) {
         fg_write_integer(&writer, request->queries[index].sequence, 4);

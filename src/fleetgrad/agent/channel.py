@@ -29,6 +29,7 @@ from fleetgrad.protocol.messages import (
     RefusalReason,
     Reply,
     Request,
+    is_report_refused,
 )
 
 _MAX_REPLY_SIZE_WITHOUT_PART = 200
@@ -41,6 +42,7 @@ _MAX_RESTORED_COUNTER = _MAX_COUNTER // 2
 """Only a misused key takes the counter past this. With a new key it must start again, or it would run out."""
 _REJECTED_COOKIE_COUNT_FOR_PADDING = 2
 _ABSENCE_SECONDS = 1800.0
+_REPORT_RETRY_SECONDS = 6 * HOUR_SECONDS
 _PERMANENT_REASONS = (RefusalReason.INCOMPATIBLE, RefusalReason.MALFORMED, RefusalReason.REVOKED)
 
 
@@ -93,7 +95,7 @@ class Channel:
         self._counter = 0
         self._cookie = EMPTY_COOKIE
         self._rejected_cookie_count = 0
-        self._last_reply_time = -math.inf
+        self._last_reply_time = self._report_resume_time = -math.inf
         # Requests that were in flight together fail together, and count as one event.
         self._counter_at_link_event = self._counter_at_cookie_event = 0
 
@@ -115,6 +117,8 @@ class Channel:
     ) -> Transmission | None:
         """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
         request.counter, request.cookie = (self._counter + 1) & _MAX_COUNTER, self._cookie
+        if now < self._report_resume_time:
+            request.report = None
         plaintext = encode_request(request)
         reserved_bytes = _MAX_REPLY_SIZE_WITHOUT_PART + self._overhead.per_datagram
         if request.fetch is not None:
@@ -220,6 +224,9 @@ class Channel:
         elif (reply.reason, reply.value) == (RefusalReason.REPLAYED, _MAX_COUNTER):
             self.link.suspend_until(now + HOUR_SECONDS)  # only a new key helps
         elif reply.reason in (RefusalReason.ADDRESS_UNVALIDATED, RefusalReason.REPLAYED):
+            self.link.record_success(sent.replica_index, now)
+        elif is_report_refused(sent.request, reply):
+            self._report_resume_time = now + _REPORT_RETRY_SECONDS
             self.link.record_success(sent.replica_index, now)
         else:
             self._record_failure(sent, now)

@@ -8,10 +8,14 @@ if agent.take_gradient_request() gives a request: compute the gradient, agent.su
 
 import math
 import random
+import time
+from collections.abc import Callable
+from dataclasses import replace
 
 from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD, Channel, Overhead, SentRequest, Transmission
 from fleetgrad.agent.fetcher import Fetcher
 from fleetgrad.agent.identity import Identity
+from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
@@ -22,7 +26,17 @@ from fleetgrad.agent.sender import Sender
 from fleetgrad.agent.store import StateStore
 from fleetgrad.agent.submitter import GradientRequest, Submitter
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import DeviceFault, OutcomeCode, Refusal, RefusalReason, Reply, Submission
+from fleetgrad.protocol.messages import (
+    LEASE_SECONDS,
+    DeviceActivity,
+    DeviceFault,
+    OutcomeCode,
+    Refusal,
+    RefusalReason,
+    Reply,
+    Submission,
+    is_report_refused,
+)
 
 __all__ = ["DEFAULT_BYTE_BUDGET", "Agent", "GradientRequest"]
 
@@ -43,8 +57,13 @@ class Agent:
         overhead: Overhead = UDP_IPV4_OVERHEAD,
         compute_seconds: float = 1.0,
         rng: random.Random | None = None,
+        lease_seconds: float = LEASE_SECONDS,
+        get_unix_time: Callable[[], float] = time.time,
     ) -> None:
-        """`byte_budget` is for any hour; `compute_seconds` passes from a gradient request to `submit`."""
+        """`byte_budget` is for any hour; `compute_seconds` passes from a gradient request to `submit`.
+
+        `get_unix_time` only shortens a saved lease by the time for which the agent did not run.
+        """
         if byte_budget < _MIN_BYTE_BUDGET:
             raise InputError(f"byte_budget={byte_budget} is below the minimum of {_MIN_BYTE_BUDGET}")
         rng = rng or random.Random()
@@ -61,14 +80,28 @@ class Agent:
         self._submitter = Submitter(outbox, sync, planner, channel.link, sender)
         self._gradient_request: GradientRequest | None = None
         self._save_time = -math.inf
-        self._persistence = None if store is None else Persistence(store, identity, channel, outbox, sync)
-        if self._persistence is not None:
+        self._lease = lease = Lease(lease_seconds)
+        self._persistence = None
+        if store is not None:
+            self._persistence = Persistence(store, identity, channel, outbox, sync, lease, get_unix_time)
             self._persistence.restore_state(now)
+        self._expiry_time = -math.inf
+        """Follows the lease once a change is saved, so that no restart undoes a stop that was visible."""
+        self._set_permission(False, now)
 
     @property
     def policy(self) -> Policy | None:
-        """The installed policy, or None while the controller must use its fallback."""
+        """The installed policy as of the last `poll` or `receive`, or None if there is no valid one."""
         return self._sync.installed
+
+    def get_policy(self, now: float) -> Policy | None:
+        """Return `policy` with its permission at `now`, even if a poll is overdue. Any thread may call it."""
+        policy = self._sync.installed
+        return (
+            replace(policy, may_act=False)
+            if policy and policy.may_act and now >= self._expiry_time
+            else policy
+        )
 
     @property
     def unresolved_count(self) -> int:
@@ -80,7 +113,8 @@ class Agent:
         send_time = min(self._fetcher.next_send_time, self._submitter.next_send_time)
         send_time = max(send_time, self._channel.link.resume_time)
         send_time = min(send_time, self._submitter.next_repeat_time)
-        return min(send_time, self._submitter.next_gradient_time, self._channel.next_timeout_time)
+        lease_time = self._expiry_time if self._sync.may_act else math.inf
+        return min(send_time, lease_time, self._submitter.next_gradient_time, self._channel.next_timeout_time)
 
     def get_metered_bytes(self, now: float) -> int:
         """Return the traffic of the last hour, with the transport's overhead."""
@@ -94,8 +128,15 @@ class Agent:
         """Tell the cluster, with every later request, why this device withholds its gradients."""
         self._sender.fault = fault
 
+    def report_activity(self, activity: DeviceActivity) -> None:
+        """Tell the cluster, with every later fetch, what chose this device's last action."""
+        self._sender.activity = activity
+
     def poll(self, now: float) -> list[Transmission]:
-        """Do what is due. The state is saved before the transmissions are returned."""
+        """Do what is due. The state is saved before the transmissions are returned.
+
+        After a restart, a saved permission to act resumes with the first call.
+        """
         self._channel.expire_requests(now)
         self._planner.skip_missed_slots(now)
         if request := self._submitter.request_due_gradient(now):
@@ -109,6 +150,7 @@ class Agent:
         is_save_due = now >= self._save_time + _OVER_BUDGET_SAVE_INTERVAL_SECONDS
         if transmissions or (self._sender.is_over_budget and is_save_due):
             self._save_session(now)
+        self._apply_lease(now)
         return transmissions
 
     def take_gradient_request(self) -> GradientRequest | None:
@@ -126,15 +168,15 @@ class Agent:
             return
         sent, reply = received
         self._listener.record_reply(self.identity.name, sent.request, reply, now)
+        self._lease.record_reply(sent.request, reply, sent.sent_time, now)
+        self._apply_lease(now)
         if sent.is_hedge and sent.request.fetch is not None:
             self._follow_hedge(sent, reply, now)
         if isinstance(reply, Refusal):
-            if reply.reason == RefusalReason.REVOKED:  # no later change of the rollout reaches this device
-                self._sync.record_arm(False, sent.sent_time)
-                self._save_session(now)
             if sent.is_hedge:
                 return
-            self.refusal_reason = reply.reason
+            if not is_report_refused(sent.request, reply):
+                self.refusal_reason = reply.reason
             self._retry_request(sent, now)
             return
         self.refusal_reason = None
@@ -153,6 +195,17 @@ class Agent:
         """Take a request that the network could not deliver, and retry it without waiting for its timeout."""
         if sent := self._channel.expire_undelivered(datagram, now):
             self._retry_request(sent, now)
+
+    def _apply_lease(self, now: float) -> None:
+        if self._persistence is not None:
+            self._persistence.save_lease(now)
+        self._expiry_time = self._lease.expiry_time
+        if (may_act := now < self._expiry_time) != self._sync.may_act:
+            self._set_permission(may_act, now)
+
+    def _set_permission(self, may_act: bool, now: float) -> None:
+        self._sync.set_permission(may_act)
+        self._listener.record_permission(self.identity.name, may_act, now)
 
     def _follow_hedge(self, hedge: SentRequest, reply: Reply | Refusal, now: float) -> None:
         """Move to the replica of a hedged fetch, if it answers first and can serve."""
@@ -181,7 +234,7 @@ class Agent:
 
     def _update_policy(self, sent: SentRequest, reply: Reply, now: float) -> None:
         previous_version = self.policy.version if self.policy else -1
-        self._sync.record_settings(reply, sent.sent_time)
+        self._sync.record_settings(reply)
         is_new_rollback = reply.is_rolled_back and self._sync.record_rollback(sent.request, reply.part)
         if sent.request.fetch is not None:
             self._fetcher.handle_reply(sent, reply, now)
@@ -191,7 +244,7 @@ class Agent:
             self._fetcher.schedule_refetch(now)
         self._sync.uninstall_invalid_policy()  # only now, so that a rollback of one part needs no fallback
         if self._persistence is not None:
-            self._persistence.save_policies()
+            self._persistence.save_policies(now)
         if self.policy is not None and self.policy.version > previous_version:
             self._listener.record_policy(self.identity.name, self.policy, now)
 

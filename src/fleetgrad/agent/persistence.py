@@ -1,15 +1,23 @@
 """What an agent keeps across restarts, in documents that spare its flash memory.
 
-session            counter, cookie, byte meter and unresolved submissions: before every transmission
+session            counter, cookie, byte meter, lease time and outbox: before every transmission
 policy             the policies and a partial download, as differences from a checkpoint: at every version
 checkpoint-0, -1   a whole policy: when those differences have grown, alternately so that a crash keeps one
+lease              exists while the session's lease time is valid, so that a stop needs no free space
+
+A failed write is logged and repeated later. It never keeps the agent from receiving a stop.
 """
 
+import contextlib
+import logging
+import math
 from base64 import b64decode, b64encode
+from collections.abc import Callable
 from dataclasses import astuple, replace
 
 from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
+from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.store import Document, StateStore
@@ -17,20 +25,38 @@ from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
+_MAX_UNSAVED_SECONDS = 3600.0
+"""An agent transmits, and so saves its session, at least this often."""
+
+logger = logging.getLogger(__name__)
 
 
 class Persistence:
     def __init__(
-        self, store: StateStore, identity: Identity, channel: Channel, outbox: Outbox, sync: PolicySync
+        self,
+        store: StateStore,
+        identity: Identity,
+        channel: Channel,
+        outbox: Outbox,
+        sync: PolicySync,
+        lease: Lease,
+        get_unix_time: Callable[[], float],
     ) -> None:
         self._store = store
         self._channel = channel
         self._outbox = outbox
         self._sync = sync
+        self._lease = lease
+        self._get_unix_time = get_unix_time
         self._owner = [identity.name, identity.server_public_key.hex(), identity.spec.fingerprint.hex()]
         """Submissions and versions mean nothing after provisioning for another name, cluster or policy."""
         self._checkpoint, self._checkpoint_index = sync.initial, 0
         self._saved_progress: tuple[object, ...] = ()
+        self._failed_names: set[str] = set()
+        self._is_policy_saved = True
+        self._saved_lease_state: tuple[bool, bool] | None = (False, False)
+        """(is_valid, is_revoked), or None after a failed write."""
+        self._restored_expiry_time = -math.inf
 
     def restore_state(self, now: float) -> None:
         if session := self._store.read("session"):
@@ -40,18 +66,65 @@ class Persistence:
         document = self._store.read("policy")
         if document and document["owner"] == self._owner:
             self._restore_policies(document)
+        marker = self._store.read("lease")
+        if marker and marker["owner"] == self._owner:
+            self._lease.is_revoked = is_revoked = marker["is_revoked"]
+            self._saved_lease_state = (not is_revoked, is_revoked)
+            if not is_revoked and session and session["owner"] == self._owner and "lease" in session:
+                self._restore_lease_time(session["lease"], now)
+
+    def _restore_lease_time(self, document: Document, now: float) -> None:
+        """A restart costs at least the time that was not saved, so no wall clock adds running time."""
+        elapsed_seconds = self._get_unix_time() - document["unix_time"]
+        if elapsed_seconds >= 0:
+            used_seconds = max(elapsed_seconds, _MAX_UNSAVED_SECONDS)
+            self._restored_expiry_time = now + document["remaining_seconds"] - used_seconds
+
+    def save_lease(self, now: float) -> None:
+        """Save the start or the end of the lease. An outdated policy, which may be rolled back, gets none."""
+        lease = self._lease
+        state = is_valid, is_revoked = now < lease.expiry_time and self._is_policy_saved, lease.is_revoked
+        if state == self._saved_lease_state:
+            return
+        marker = {"owner": self._owner, "is_revoked": is_revoked} if is_valid or is_revoked else {}
+        self._saved_lease_state = state if self._write_document("lease", marker) else None
+        if self._saved_lease_state is None:
+            with contextlib.suppress(OSError):
+                self._store.write("lease", {})
+        self.save_session(now)
+
+    def _write_document(self, name: str, document: Document) -> bool:
+        try:
+            self._store.write(name, document)
+        except OSError as error:
+            if name not in self._failed_names:
+                logger.error("cannot save name=%r, which stays in memory: %s", name, error)
+            self._failed_names.add(name)
+            return False
+        self._failed_names.discard(name)
+        return True
 
     def save_session(self, now: float) -> None:
-        channel, outbox = self._channel.to_document(now), self._outbox.to_document()
-        self._store.write("session", {"owner": self._owner, "channel": channel, "outbox": outbox})
+        """The first save activates a restored lease: a store that fails may also have missed a stop."""
+        expiry_time, self._restored_expiry_time = (
+            max(self._lease.expiry_time, self._restored_expiry_time),
+            -math.inf,
+        )
+        document = {
+            "owner": self._owner,
+            "channel": self._channel.to_document(now),
+            "outbox": self._outbox.to_document(),
+            "lease": {"remaining_seconds": max(expiry_time - now, 0), "unix_time": self._get_unix_time()},
+        }
+        if self._write_document("session", document):
+            self._lease.expiry_time = expiry_time
 
-    def save_policies(self) -> None:
+    def save_policies(self, now: float) -> None:
         """Save a changed version, and a download after every `MAX_PARTS_PER_REQUEST` parts."""
         sync, download = self._sync, self._sync.download
         progress = (
             sync.highest_version_seen,
             sync.min_valid_version,
-            sync.may_act,
             sync.settings,
             sync.installed and sync.installed.settings,
             sync.verified.version,
@@ -60,16 +133,23 @@ class Persistence:
         )
         if progress == self._saved_progress:
             return
+        self._is_policy_saved = self._write_policies()
+        self._saved_progress = progress if self._is_policy_saved else ()
+        self.save_lease(now)
+
+    def _write_policies(self) -> bool:
+        sync, download = self._sync, self._sync.download
         checkpoint, index = self._checkpoint, self._checkpoint_index
         changed_blocks = sync.verified.coefficients.compute_deltas_from(checkpoint.coefficients)
         if len(changed_blocks) > _MAX_BLOCKS_SINCE_CHECKPOINT:
             checkpoint, index = sync.verified, 1 - index
-            self._store.write(f"checkpoint-{index}", _encode_policy(checkpoint, sync.initial))
+            if not self._write_document(f"checkpoint-{index}", _encode_policy(checkpoint, sync.initial)):
+                return False
         document = {
             "owner": self._owner,
             "highest_version_seen": sync.highest_version_seen,
             "min_valid_version": sync.min_valid_version,
-            "may_act": sync.may_act,
+            "may_act": False,  # after a downgrade, release 0.5.0 would take its absence for permission
             "settings": sync.settings and astuple(sync.settings),
             "checkpoint_index": index,
             "checkpoint_digest": checkpoint.coefficients.digest.hex(),
@@ -77,14 +157,16 @@ class Persistence:
             "installed": sync.installed and _encode_policy(sync.installed, sync.verified),
             "download": download and _encode_download(download, sync.verified),
         }
-        self._store.write("policy", document)
-        self._checkpoint, self._checkpoint_index, self._saved_progress = checkpoint, index, progress
+        if not self._write_document("policy", document):
+            return False
+        self._checkpoint, self._checkpoint_index = checkpoint, index
+        return True
 
     def _restore_policies(self, document: Document) -> None:
         sync, index = self._sync, document["checkpoint_index"]
         sync.highest_version_seen = document["highest_version_seen"]
         sync.min_valid_version = document.get("min_valid_version", 0)  # release 0.1.0 did not write it
-        sync.may_act, sync.settings = document.get("may_act", True), _decode_settings(document)
+        sync.settings = _decode_settings(document)
         checkpoint = sync.initial
         if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
             if stored := self._store.read(f"checkpoint-{index}"):
@@ -95,9 +177,7 @@ class Persistence:
         sync.verified = self._decode_policy(document["verified"], checkpoint)
         if document["installed"]:
             installed = self._decode_policy(document["installed"], sync.verified)
-            sync.installed = replace(
-                installed, min_valid_version=sync.min_valid_version, may_act=sync.may_act
-            )
+            sync.installed = replace(installed, min_valid_version=sync.min_valid_version)
         if download := document["download"]:
             sync.download = Download(
                 self._decode_policy(download["base"], sync.verified),

@@ -27,7 +27,7 @@ class Policy:
     settings: DeviceSettings | None = None
     """The job's exploration and reward as of this version. If None, the provisioned ones apply."""
     may_act: bool = True
-    """False in the control group of a staged rollout: the device keeps its schedule, and still trains."""
+    """False outside the rollout, after a revocation, and once the lease has expired."""
 
 
 @dataclass
@@ -85,8 +85,7 @@ class PolicySync:
         self.settings: DeviceSettings | None = None
         self.needs_settings = False
         """True if the newest version has other settings than `settings`. It is not installed without them."""
-        self.may_act = True
-        self._may_act_sent_time = -math.inf
+        self.may_act = False
 
     @property
     def settings_digest(self) -> bytes | None:
@@ -95,18 +94,16 @@ class PolicySync:
             return self.settings.digest
         return NO_SETTINGS_DIGEST if self.accepts_status else None
 
-    def record_settings(self, reply: Reply, sent_time: float) -> None:
-        """Take the job's settings and the rollout's arm from `reply`, unless a newer reply has passed it."""
+    def record_settings(self, reply: Reply) -> None:
+        """Take the job's settings from `reply`, unless a newer reply has passed it."""
         if reply.part is not None and reply.part.target_version >= self.highest_version_seen:
             self.accepts_status, self.needs_settings = reply.accepts_status, reply.needs_settings
             self.settings = (reply.settings or self.settings) if reply.accepts_status else None
-        self.record_arm(reply.may_act, sent_time)
 
-    def record_arm(self, may_act: bool, sent_time: float) -> None:
-        if sent_time >= self._may_act_sent_time:
-            self._may_act_sent_time, self.may_act = sent_time, may_act
-            if self.installed is not None and self.installed.may_act != may_act:
-                self.installed = replace(self.installed, may_act=may_act)
+    def set_permission(self, may_act: bool) -> None:
+        self.may_act = may_act
+        if self.installed is not None:
+            self.installed = replace(self.installed, may_act=may_act)
 
     def record_rollback(self, request: Request, part: UpdatePart | None) -> bool:
         """Take a reply that reports a rollback. Return True if it invalidates a further version."""

@@ -11,6 +11,7 @@ from typing import Literal, Self
 
 import numpy as np
 
+from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET, Agent, GradientRequest
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
@@ -23,13 +24,15 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.quantizer import encode_gradient
-from fleetgrad.protocol.messages import DeviceFault, RefusalReason
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault, RefusalReason
 
 TransportName = Literal["udp", "http"]
 
 _TRANSPORTS: dict[str, type[UdpTransport | HttpTransport]] = {"udp": UdpTransport, "http": HttpTransport}
 _STOP_CHECK_INTERVAL_SECONDS = 0.5
 _ERROR_BACKOFF_SECONDS = 1.0
+_CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+"""On Linux, `CLOCK_MONOTONIC` stops while the system is suspended, which would extend the lease."""
 _ADVICE = {
     RefusalReason.INCOMPATIBLE: "the firmware or the provisioning file's spec does not match the cluster",
     RefusalReason.MALFORMED: "the cluster cannot decode this firmware's requests",
@@ -44,7 +47,7 @@ class AgentRuntime:
 
     Args:
         basis: `BlockBasis(identity.spec)`, with the initial parameters if the cluster imported its own.
-        source: Without one, the controller only follows the policy. Its `fault`, if any, is reported.
+        source: Without one, the controller only follows the policy. Any `fault` and `activity` are reported.
         compute_seconds: How long `source` takes. A gradient is requested this much earlier.
         listener: Its methods are called in the agent's thread.
     """
@@ -69,7 +72,6 @@ class AgentRuntime:
         self._source = source
         self._rng = np.random.default_rng()
         self._is_stopping = threading.Event()
-        self._thread = threading.Thread(target=self._run_agent, name=f"agent {identity.name}", daemon=True)
         with contextlib.ExitStack() as resources:
             store = FileStore(state_directory)
             _lock_directory(state_directory, resources)
@@ -77,7 +79,7 @@ class AgentRuntime:
             resources.callback(self._transport.close)
             self._agent = Agent(
                 identity,
-                time.monotonic(),
+                _read_clock(),
                 store=store,
                 listener=listener,
                 byte_budget=byte_budget,
@@ -87,6 +89,9 @@ class AgentRuntime:
             self._resources = resources.pop_all()
 
     def __enter__(self) -> Self:
+        transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
+        name = f"agent {self._agent.identity.name}"
+        self._thread = threading.Thread(target=self._run_agent, args=[transmissions], name=name, daemon=True)
         self._thread.start()
         return self
 
@@ -97,8 +102,8 @@ class AgentRuntime:
 
     @property
     def policy(self) -> Policy | None:
-        """The installed policy. After a restart it is the saved one, without any network."""
-        return self._agent.policy
+        """The installed policy, also offline after a restart. Read it for each action: `may_act` expires."""
+        return self._agent.get_policy(_read_clock())
 
     @property
     def refusal_reason(self) -> RefusalReason | None:
@@ -107,35 +112,41 @@ class AgentRuntime:
 
     def get_metered_bytes(self) -> int:
         """Return the traffic of the last hour."""
-        return self._agent.get_metered_bytes(time.monotonic())
+        return self._agent.get_metered_bytes(_read_clock())
 
-    def _run_agent(self) -> None:
+    def _poll_agent(self) -> list[Transmission]:
+        self._agent.report_fault(getattr(self._source, "fault", DeviceFault.NONE))
+        self._agent.report_activity(getattr(self._source, "activity", DeviceActivity.UNKNOWN))
+        return self._agent.poll(_read_clock())
+
+    def _run_agent(self, first_transmissions: list[Transmission]) -> None:
         while not self._is_stopping.is_set():
             try:
+                while first_transmissions:
+                    self._transport.send_request(first_transmissions.pop(0))
                 self._run_iteration()
             except Exception:
-                # A full disk or a failing source must not end policy updates. Unsaved requests were not sent.
+                # A failing source or listener must not end policy updates.
                 logger.exception("agent name=%r failed, and continues", self._agent.identity.name)
                 self._is_stopping.wait(_ERROR_BACKOFF_SECONDS)
 
     def _run_iteration(self) -> None:
         agent = self._agent
-        timeout_seconds = min(max(agent.next_poll_time - time.monotonic(), 0), _STOP_CHECK_INTERVAL_SECONDS)
+        timeout_seconds = min(max(agent.next_poll_time - _read_clock(), 0), _STOP_CHECK_INTERVAL_SECONDS)
         reply = self._transport.receive_reply(timeout_seconds)
         if isinstance(reply, Undelivered):
-            agent.handle_undelivered(reply.datagram, time.monotonic())
+            agent.handle_undelivered(reply.datagram, _read_clock())
         elif reply is not None:
             previous_reason = agent.refusal_reason
-            agent.receive(reply, time.monotonic())
+            agent.receive(reply, _read_clock())
             if (reason := agent.refusal_reason) != previous_reason and reason in _ADVICE:
                 logger.error(
                     "agent name=%r is refused as %s: %s", agent.identity.name, reason.name, _ADVICE[reason]
                 )
         if byte_count := self._transport.take_retransmitted_bytes():
-            agent.record_extra_bytes(byte_count, time.monotonic())
-        if agent.next_poll_time <= time.monotonic():
-            agent.report_fault(getattr(self._source, "fault", DeviceFault.NONE))
-            for transmission in agent.poll(time.monotonic()):
+            agent.record_extra_bytes(byte_count, _read_clock())
+        if agent.next_poll_time <= _read_clock():
+            for transmission in self._poll_agent():
                 self._transport.send_request(transmission)
             if request := agent.take_gradient_request():
                 self._submit_gradient(request)
@@ -153,6 +164,10 @@ class AgentRuntime:
             return
         gradients = encode_blocks(self._basis, gradient.values, request.block_indexes, self._rng)
         self._agent.submit(replace(request, policy=gradient.policy), gradients)
+
+
+def _read_clock() -> float:
+    return time.clock_gettime(_CLOCK_ID)
 
 
 def encode_blocks(

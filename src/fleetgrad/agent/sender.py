@@ -1,14 +1,26 @@
 """Completing requests, and sharing the byte budget between them."""
 
+import re
+
+from fleetgrad import __version__
 from fleetgrad.agent.channel import Channel, Transmission
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
-from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceFault, Fetch, Request, Submission
+from fleetgrad.protocol.messages import (
+    MAX_PARTS_PER_REQUEST,
+    DeviceActivity,
+    DeviceFault,
+    DeviceReport,
+    Fetch,
+    Request,
+    Submission,
+)
 
 BUDGET_RETRY_SECONDS = 60.0
+RELEASE = tuple(map(int, re.findall(r"\d+", __version__)[:3]))
 
 # How much of the budget each kind of request may fill.
 _SUBMISSION_SHARE = 1.0
@@ -39,6 +51,7 @@ class Sender:
         self.is_over_budget = False
         """Whether the last request, other than a hedge, was held back."""
         self.fault = DeviceFault.NONE
+        self.activity = DeviceActivity.UNKNOWN
         self._identity = identity
         self._channel = channel
         self._sync = sync
@@ -111,6 +124,9 @@ class Sender:
     ) -> bool:
         request.highest_version_seen = self._sync.highest_version_seen
         request.settings_digest, request.fault = self._sync.settings_digest, self.fault
+        if request.fetch is not None:
+            is_off = self.activity == DeviceActivity.UNKNOWN and not self._sync.may_act
+            request.report = DeviceReport(DeviceActivity.OFF if is_off else self.activity, RELEASE)
         request.recovers_sequence = self._outbox.needs_recovery
         byte_limit = budget_share * self._byte_budget
         transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)

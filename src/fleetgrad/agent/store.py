@@ -16,7 +16,10 @@ Document = dict[str, Any]
 
 class StateStore(Protocol):
     def write(self, name: str, document: Document) -> None:
-        """Replace a JSON-compatible document atomically. It must survive a power cut once this returns."""
+        """Replace a JSON-compatible document atomically. It must survive a power cut once this returns.
+
+        An empty `document` deletes the saved one, which must succeed without free space. Raises OSError.
+        """
 
     def read(self, name: str) -> Document | None:
         """Return the document, or None if it is absent or damaged. The agent recovers from either."""
@@ -30,7 +33,11 @@ def write_private_file(path: Path, data: bytes) -> None:
         file.flush()
         os.fsync(file.fileno())
     temporary_path.replace(path)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    _sync_directory(path.parent)
+
+
+def _sync_directory(directory: Path) -> None:
+    directory_descriptor = os.open(directory, os.O_RDONLY)
     try:
         os.fsync(directory_descriptor)
     finally:
@@ -49,6 +56,10 @@ class FileStore:
         self._directory = directory
 
     def write(self, name: str, document: Document) -> None:
+        if not document:
+            (self._directory / name).unlink(missing_ok=True)
+            _sync_directory(self._directory)
+            return
         data = json.dumps([STATE_FORMAT_VERSION, document], separators=(",", ":")).encode()
         write_private_file(self._directory / name, _compute_checksum(data) + data)
 

@@ -63,12 +63,10 @@ def restore_backup(
     )
     scope = "that have no receipt among those read" if report.receipt_count else "(no receipts were found)"
     warning = (
-        "rollout changes, quarantines, "
+        "no device acts on the policy until `fleetgrad rollout set`; rollbacks, exclusions, quarantines, "
         f"enrolments, key rotations and revocations after {report.backup_time} {scope} are undone; "
         "restore again with --receipts for each `administrator` directory that made them, or repeat them"
     )
-    if not report.receipt_count and not report.rollout_fraction:
-        warning += "; no device acts on the policy until `fleetgrad rollout set`"
     print_result(
         {"directory": str(directory.absolute()), **msgspec.structs.asdict(report), "warning": warning},
         as_json,

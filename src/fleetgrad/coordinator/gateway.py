@@ -248,7 +248,7 @@ class Gateway:
         labels = (
             msgspec.json.decode(session.labels_json) if state.rollout and state.rollout.label_shares else {}
         )
-        reply.may_act = may_device_act(state.rollout, session.agent_id, labels)
+        reply.may_act = not session.is_revoked and may_device_act(state.rollout, session.agent_id, labels)
         reply.accepts_status = state.job_index > 0  # the log holds the job only after every upgrade
         if request.fetch is not None and request.settings_digest is not None and not session.is_revoked:
             reply.settings = self._find_newer_settings(request)

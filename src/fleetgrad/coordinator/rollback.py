@@ -17,10 +17,13 @@ def create_rollback(
     return Rollback(source_version, Step(max(parent_version + 1, min_version), update, source.digest), reason)
 
 
-def create_restore(committed: CommittedState, unix_time: float) -> Rollback:
+def create_restore(
+    committed: CommittedState, unix_time: float, source_version: int | None = None
+) -> Rollback:
     """Return the entry body that starts a new epoch after a restore from backup.
 
     Version numbers jump to the Unix time in milliseconds. A round lasts longer than a millisecond, so no
     earlier epoch, even one restored from the same backup, can have reached that number.
     """
-    return create_rollback(committed, committed.state.version, RESTORE_REASON, int(unix_time * 1000))
+    source_version = committed.state.version if source_version is None else source_version
+    return create_rollback(committed, source_version, RESTORE_REASON, int(unix_time * 1000))

@@ -2,7 +2,7 @@
 
 import hashlib
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from fleetgrad.coordinator.entries import LabelShare, Rollout
 from fleetgrad.errors import InputError
@@ -22,27 +22,52 @@ def change_rollout(
 ) -> Rollout:
     """Set the share of the devices that have all of `labels`. The key stays, so a larger share only adds.
 
-    A label share of 0 is an exclusion, which keeps its precedence unless `labels` has all of its labels.
+    A label share of 0 is an exclusion. A positive `fraction` applies to an excluded device only if `labels`
+    has all of the exclusion's labels, or an earlier command had them. No other device's share changes.
     """
     current = current or create_rollout(1.0)
-    exclusions = tuple(
-        share
-        for share in current.label_shares
-        if share.fraction == 0 and not share.labels.items() <= labels.items()
-    )
-    if not labels:
-        return Rollout(
-            current.key, fraction, current.label_shares if keeps_label_shares else exclusions, reason
-        )
-    shares = [
-        share
-        for share in current.label_shares
-        if share not in exclusions and not labels.items() <= share.labels.items()
-    ]
-    if len(exclusions) + len(shares) >= MAX_LABEL_SHARE_COUNT:
+    share, shares = LabelShare(labels, fraction), current.label_shares
+    if labels or not keeps_label_shares:
+        shares = _remove_replaced_shares(_insert_share(shares, share) if fraction else [share, *shares])
+    if len(shares) > MAX_LABEL_SHARE_COUNT and fraction:  # a stop is never refused
         raise InputError(f"labels={labels} would exceed the limit of {MAX_LABEL_SHARE_COUNT} label shares")
-    return Rollout(
-        current.key, current.fraction, (*exclusions, LabelShare(labels, fraction), *shares), reason
+    return Rollout(current.key, current.fraction if labels else fraction, shares, reason)
+
+
+def _intersect_shares(shares: Iterable[LabelShare], labels: dict[str, str]) -> list[LabelShare]:
+    """Return `shares`, each limited to the devices that also have `labels`, if such devices can exist."""
+    return [
+        LabelShare(s.labels | labels, s.fraction) for s in shares if s.labels | labels == labels | s.labels
+    ]
+
+
+def _insert_share(shares: Sequence[LabelShare], new_share: LabelShare) -> list[LabelShare]:
+    """Put a positive share after the exclusions that it does not name, and before every other share."""
+
+    def is_named(share: LabelShare) -> bool:
+        return share.labels.items() <= new_share.labels.items()
+
+    end_index = max((i + 1 for i, s in enumerate(shares) if not s.fraction and not is_named(s)), default=0)
+    leading_shares, named_exclusions = list[LabelShare](), list[LabelShare]()
+    for share in shares[:end_index]:
+        if share.fraction:  # an exception to a later exclusion, which must stay before that exclusion
+            leading_shares += _intersect_shares([new_share, *named_exclusions], share.labels)
+        (named_exclusions if is_named(share) and not share.fraction else leading_shares).append(share)
+    return [*leading_shares, new_share, *named_exclusions, *shares[end_index:]]
+
+
+def _remove_replaced_shares(shares: Sequence[LabelShare]) -> tuple[LabelShare, ...]:
+    """Remove the fleet's share, and those that cannot apply. Only its own labels replace an exclusion."""
+    return tuple(
+        share
+        for index, share in enumerate(shares)
+        if share.labels
+        and not any(
+            earlier.labels.items() <= share.labels.items()
+            if share.fraction
+            else earlier.labels == share.labels
+            for earlier in shares[:index]
+        )
     )
 
 

@@ -30,8 +30,8 @@ _MIN_RESTORED_VERSION = 10**12
 logger = logging.getLogger(__name__)
 
 
-def _find_incomplete_restore_time(client: AdminClient) -> str | None:
-    """Return the time of a recent restore that had no receipts, and so may have lost enrolments."""
+def _find_recent_restore_time(client: AdminClient) -> str | None:
+    """Return the time of a recent restore. Any restore may have lacked the receipt of an enrolment."""
     if client.list_versions(1)[0].version < _MIN_RESTORED_VERSION:
         return None
     min_time, max_index = datetime.datetime.now(datetime.UTC) - _RESTORE_GUARD_PERIOD, None
@@ -39,7 +39,7 @@ def _find_incomplete_restore_time(client: AdminClient) -> str | None:
         for entry in entries:
             if datetime.datetime.fromisoformat(entry.time) < min_time:
                 return None
-            if entry.action == "rollback" and entry.details.endswith(RESTORE_REASON):
+            if entry.action == "rollback" and RESTORE_REASON in entry.details:
                 return entry.time
         max_index = entries[-1].index - 1
     return None
@@ -94,7 +94,7 @@ class Provisioner:
     def check_no_key_was_lost(self, names: list[str]) -> None:
         """Refuse to generate a key for a device that may have one from an enrolment that a restore undid."""
         name = next((name for name in names if not self.get_path(name).exists()), None)
-        if name is not None and (restore_time := _find_incomplete_restore_time(self._client)):
+        if name is not None and (restore_time := _find_recent_restore_time(self._client)):
             raise InputError(
                 f"name={name!r} may have a key that the restore at {restore_time} lost; give its public_key, "
                 f"copy its provisioning file to {self.get_path(name)}, or pass --new-devices if you will "

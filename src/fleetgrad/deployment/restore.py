@@ -12,7 +12,7 @@ import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import Enrolment, EntryBody, Quarantine, Revocation
-from fleetgrad.coordinator.rollback import create_restore
+from fleetgrad.coordinator.rollback import RESTORE_REASON, create_restore
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout, find_share
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.backup import (
@@ -36,8 +36,10 @@ from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 class RestoreReport(msgspec.Struct, frozen=True):
     backup_version: int
+    source_version: int
+    """`backup_version`, or the version to which a receipt shows a later rollback."""
     version: int
-    """Has the weights of `backup_version`, and a number that the lost cluster cannot have used."""
+    """Has the weights of `source_version`, and a number that the lost cluster cannot have used."""
     backup_time: str
     """Of the backup's last entry."""
     receipt_count: int
@@ -45,7 +47,7 @@ class RestoreReport(msgspec.Struct, frozen=True):
     reapplied_enrolment_count: int
     reapplied_revocation_count: int
     rollout_fraction: float
-    """0 if the backup has a rollout and no receipt was found."""
+    """Always 0: nothing shows whether a receipt is missing, such as that of an emergency stop."""
 
 
 def _copy_archive(backup_directory: Path, path: Path) -> None:
@@ -134,6 +136,11 @@ def _apply_rollouts(archive: Archive, later_receipts: Sequence[Receipt]) -> None
             )
 
 
+def _choose_source_version(archive: Archive, later_receipts: Sequence[Receipt]) -> int:
+    versions = (receipt.rollback_source_version for receipt in reversed(later_receipts))
+    return next((v for v in versions if v is not None and archive.has_version(v)), archive.state.version)
+
+
 def _collect_receipts(
     source: BackupSource | None, directories: Sequence[Path], public_key: bytes
 ) -> list[Receipt]:
@@ -175,15 +182,14 @@ def restore_backup(
                 counts = _apply_receipts(archive, receipts, now)
                 _apply_quarantines(archive, later_receipts, now)
                 _apply_rollouts(archive, later_receipts)
-                if archive.state.rollout and not receipts:  # an operator may have lowered the share since
-                    reason = "restore without receipts"
-                    _append_body(archive, change_rollout(archive.state.rollout, 0.0, {}, False, reason), now)
-                body = create_restore(archive, now)
-                if receipts:
-                    body = msgspec.structs.replace(body, reason=f"{body.reason} and receipts")
-                _append_body(archive, body, now)
+                _append_body(
+                    archive, change_rollout(archive.state.rollout, 0.0, {}, False, RESTORE_REASON), now
+                )
+                source_version = _choose_source_version(archive, later_receipts)
+                _append_body(archive, create_restore(archive, now, source_version), now)
                 report = RestoreReport(
                     backup_version,
+                    source_version,
                     archive.state.version,
                     backup_time,
                     len(receipts),

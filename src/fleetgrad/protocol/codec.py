@@ -1,6 +1,7 @@
 """The plaintext encoding of messages. All integers are little-endian."""
 
 import struct
+from functools import lru_cache
 from itertools import accumulate
 from operator import sub
 from typing import Any
@@ -10,7 +11,9 @@ from fleetgrad.protocol.messages import (
     MAX_PARTS_PER_REQUEST,
     MAX_QUERIES_PER_REQUEST,
     MAX_SETTING_COUNT,
+    DeviceActivity,
     DeviceFault,
+    DeviceReport,
     DeviceSettings,
     Fetch,
     Outcome,
@@ -32,6 +35,7 @@ _REQUEST_PREFIX = struct.Struct("<BI")  # message_version, counter: the same in 
 _REQUEST_HEADER = struct.Struct("<BI4s8sQBB")
 _FETCH = struct.Struct("<QQHB")
 _DEVICE_STATUS = struct.Struct("<4sB")
+_REPORT_SIZE = 4
 _QUERY = struct.Struct("<I8s")
 _SUBMISSION_HEADER = struct.Struct("<IQB")
 _GRADIENT_HEADER = struct.Struct("<HH")
@@ -40,11 +44,13 @@ _REPLY_HEADER = struct.Struct("<B8sBIIIIBHHBB")
 _OUTCOME = struct.Struct("<IBQ")
 _PART_HEADER = struct.Struct("<QQ16sHH")
 
-_HAS_FETCH, _HAS_SUBMISSION, _WAITS_FOR_OUTCOME, _RECOVERS_SEQUENCE, _HAS_STATUS = 1, 2, 4, 8, 16
+_HAS_FETCH, _HAS_SUBMISSION, _WAITS_FOR_OUTCOME, _RECOVERS_SEQUENCE = 1, 2, 4, 8
+_HAS_STATUS, _HAS_REPORT = 16, 32
 _HAS_PART, _ADDRESS_VALIDATED, _ROLLED_BACK = 1, 2, 4
 _ACCEPTS_STATUS, _NEEDS_SETTINGS, _HAS_SETTINGS, _CONTROL_GROUP = 8, 16, 32, 64
 _STATUS_SERVED = 0
 _FAULTS = {fault.value: fault for fault in DeviceFault}
+_ACTIVITIES = {activity.value: activity for activity in DeviceActivity}
 
 
 class DecodeError(ValueError):
@@ -105,6 +111,7 @@ def encode_request(request: Request) -> bytes:
         | _WAITS_FOR_OUTCOME * request.waits_for_outcome
         | _RECOVERS_SEQUENCE * request.recovers_sequence
         | _HAS_STATUS * (request.settings_digest is not None)
+        | _HAS_REPORT * (request.report is not None)
     )
     data = _REQUEST_HEADER.pack(
         MESSAGE_VERSION,
@@ -117,6 +124,8 @@ def encode_request(request: Request) -> bytes:
     )
     if request.settings_digest is not None:
         data += _DEVICE_STATUS.pack(request.settings_digest, request.fault)
+    if request.report is not None:
+        data += bytes((request.report.activity, *request.report.release))
     for query in request.queries:
         data += _QUERY.pack(query.sequence, query.digest)
     if fetch is not None:
@@ -132,15 +141,22 @@ def decode_request_prefix(data: bytes) -> tuple[int, int]:
     return message_version, counter
 
 
+@lru_cache(256)
+def _decode_report(data: bytes) -> DeviceReport:
+    """Cached, so that the sessions of a fleet share a few objects."""
+    return DeviceReport(_ACTIVITIES.get(data[0], DeviceActivity.UNKNOWN), tuple(data[1:]))
+
+
 def decode_request(data: bytes) -> Request:
     """Decode a request, which may be followed by zero bytes of padding."""
     reader = _Reader(data)
     version, counter, fingerprint, cookie, highest_version, flags, query_count = reader.read_fields(
         _REQUEST_HEADER
     )
-    if version != MESSAGE_VERSION or query_count > MAX_QUERIES_PER_REQUEST or flags > 31:
+    if version != MESSAGE_VERSION or query_count > MAX_QUERIES_PER_REQUEST or flags > 63:
         raise DecodeError(f"message_version={version}, query_count={query_count} or flags={flags} is invalid")
     settings_digest, fault = reader.read_fields(_DEVICE_STATUS) if flags & _HAS_STATUS else (None, 0)
+    report = _decode_report(reader.read_bytes(_REPORT_SIZE)) if flags & _HAS_REPORT else None
     queries = tuple([Query(*reader.read_fields(_QUERY)) for _ in range(query_count)])
     fetch = Fetch(*reader.read_fields(_FETCH)) if flags & _HAS_FETCH else None
     submission = _read_submission(reader) if flags & _HAS_SUBMISSION else None
@@ -164,6 +180,7 @@ def decode_request(data: bytes) -> Request:
         recovers_sequence,
         settings_digest,
         _FAULTS.get(fault, DeviceFault.OTHER),
+        report,
     )
 
 

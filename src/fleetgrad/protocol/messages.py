@@ -5,6 +5,7 @@ import struct
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
+from typing import NamedTuple
 
 MAX_DATAGRAM_SIZE = 1232
 """The UDP payload that fits a 1,280-byte IPv6 path."""
@@ -27,6 +28,8 @@ MAX_SETTING_COUNT = 6
 """More would not fit a datagram beside a whole part."""
 LATEST_VERSION = 0
 """As `Fetch.target_version`, asks for the head of the log."""
+LEASE_SECONDS = 96 * 3600
+"""How long a device may act after it sent its last fetch that was answered with permission."""
 
 
 class OutcomeCode(IntEnum):
@@ -82,6 +85,31 @@ class DeviceFault(IntEnum):
     """Stored state is damaged, or cannot be written."""
     UNDERPERFORMING = 9
     """Under the policy, measured discomfort or back-up energy was clearly worse than predicted."""
+
+
+class DeviceActivity(IntEnum):
+    """What chose the device's last action."""
+
+    UNKNOWN = 0
+    """The firmware does not say. Also stands for any value that this release does not know."""
+    LATEST_VERSION = 1
+    """The newest version that the device had."""
+    OLDER_VERSION = 2
+    REFUSING = 3
+    """The device may act, but its own check rejects every version."""
+    OVERRIDDEN = 4
+    OFF = 5
+    """The device has no policy, or no permission to act."""
+    FAULTY = 6
+    """The device may act, but a fault prevents it."""
+
+
+class DeviceReport(NamedTuple):
+    """What a fetch tells operators. No decision of the cluster depends on it."""
+
+    activity: DeviceActivity
+    release: tuple[int, ...]
+    """The agent's major, minor and patch number."""
 
 
 @dataclass(frozen=True)
@@ -155,6 +183,7 @@ class Request:
     """Of the device's settings, or `NO_SETTINGS_DIGEST`. If None, the request has no status section."""
     fault: DeviceFault = DeviceFault.NONE
     """Sent only in the status section."""
+    report: DeviceReport | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -205,7 +234,7 @@ class Reply:
     """The device's gradients are stale until it has fetched the job's settings."""
     settings: DeviceSettings | None = None
     may_act: bool = True
-    """False if the device is in the control group of a staged rollout."""
+    """False if the device is revoked, or in the control group of a staged rollout."""
 
 
 @dataclass(slots=True)
@@ -214,6 +243,11 @@ class Refusal:
     cookie: bytes
     value: int = 0
     """The agent's highest counter if replayed; otherwise the milliseconds to wait before a retry."""
+
+
+def is_report_refused(request: Request, reply: Refusal) -> bool:
+    """Return True if `request` should be repeated without its report, as for a release before 0.6.0."""
+    return reply.reason == RefusalReason.MALFORMED and request.report is not None
 
 
 def get_active_block(version: int, rotation_versions: int, block_count: int) -> int:

@@ -311,9 +311,13 @@ class AdminClient:
 
     def roll_back_policy(self, source_version: int, reason: str = "") -> WriteResult:
         """Commit the weights of `source_version` as a new version. All earlier gradients become stale."""
-        return self.send_request(
+        server_public_key = self.get_server_key().public_key
+        result = self.send_request(
             api.RollBackPolicy(self._create_write_id(), source_version, reason), WriteResult
         )
+        receipt = Receipt(result.version, result.head_index, rollback_source_version=source_version)
+        write_receipt(self.receipts_directory, server_public_key, receipt)
+        return result
 
     def configure_training(self, settings: Mapping[str, Any]) -> WriteResult:
         """Change fields of `CoordinatorConfig`."""

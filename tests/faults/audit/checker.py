@@ -158,7 +158,7 @@ class Audit:
                 self.check_promise("monotonic_versions", fields[0] >= highest_versions[name], name, time)
                 observe_policy(time, name, *fields)
             elif kind == "reply":
-                counter, _, reply_outcomes, part = fields
+                counter, _, reply_outcomes, part, *_ = fields
                 send_time, target_version, digests, highest_version = requests[name, counter]
                 remaining_digests = {sequence: iter(values) for sequence, values in digests.items()}
                 for sequence, code, value in reply_outcomes:

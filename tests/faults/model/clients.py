@@ -1,5 +1,6 @@
 """The real agent and the hostile client, attached to the modelled network."""
 
+import errno
 import json
 import math
 import random
@@ -20,8 +21,11 @@ from tests.faults.model.world import World
 class _MemoryStore:
     def __init__(self) -> None:
         self.documents: dict[str, Document] = {}
+        self.is_full = False
 
     def write(self, name: str, document: Document) -> None:
+        if document and self.is_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
         self.documents[name] = document
 
     def read(self, name: str) -> Document | None:
@@ -54,14 +58,23 @@ class _Client(ABC):
 class HonestClient(_Client):
     def start_agent(self, has_disk: bool, has_icmp_errors: bool) -> None:
         """Start with no saved state. Without a disk, every restart does so."""
-        self._store = _MemoryStore() if has_disk else None
+        self.store, self._has_disk = _MemoryStore(), has_disk
+        self.clock_error_seconds = 0.0
         self._has_icmp_errors = has_icmp_errors
         self.restart_agent()
 
     def restart_agent(self) -> None:
         world = self._world
         rng = random.Random(world.rng.random())
-        self.agent = Agent(self.identity, world.now, store=self._store, listener=self._listener, rng=rng)
+        self.agent = Agent(
+            self.identity,
+            world.now,
+            store=self.store if self._has_disk else None,
+            listener=self._listener,
+            rng=rng,
+            lease_seconds=world.lease_seconds,
+            get_unix_time=lambda: world.now + self.clock_error_seconds,
+        )
         self._timer_time = math.inf
         self._poll_agent()
 

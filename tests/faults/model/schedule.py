@@ -18,6 +18,7 @@ from fleetgrad.coordinator.entries import (
     OperatorPause,
     Reconfiguration,
     Revocation,
+    Rollout,
     decode_entry,
     hash_entry,
 )
@@ -105,19 +106,19 @@ class _Schedule:
         for index, client in enumerate(self._honest):
             client.start_agent(has_disk=index < 2, has_icmp_errors=has_icmp_errors)
 
-    def _interrupt_replica(self, replica: ModelReplica, attribute: str, faulty_value: bool) -> None:
-        setattr(replica, attribute, faulty_value)
-        heal = partial(setattr, replica, attribute, not faulty_value)
+    def _interrupt_component(self, component: object, attribute: str, faulty_value: bool) -> None:
+        setattr(component, attribute, faulty_value)
+        heal = partial(setattr, component, attribute, not faulty_value)
         self._world.call_after(self._world.rng.uniform(1, 3 * ROUND_SECONDS), heal)
         self._healing_actions.append(heal)
 
     def _kill_replica(self, replica: ModelReplica) -> None:
         replica.restart_gateway()
-        self._interrupt_replica(replica, "is_running", False)
+        self._interrupt_component(replica, "is_running", False)
 
     def _lose_majority(self) -> None:
         for replica in self._replicas:
-            self._interrupt_replica(replica, "has_quorum", False)
+            self._interrupt_component(replica, "has_quorum", False)
 
     def _create_operator_entry(self, kind: str, archive: Archive) -> EntryBody:
         rng, state = self._world.rng, archive.state
@@ -128,6 +129,8 @@ class _Schedule:
                 return Enrolment(list(self._devices))
             case "rollback":
                 return create_rollback(archive, rng.randint(0, state.version), "")
+            case "rollout":
+                return Rollout(b"key", rng.choice((0.0, 0.5, 1.0)))
             case "pause":
                 return OperatorPause("" if state.operator_pause_reason else "maintenance")
         lag = state.config.max_window_rounds + rng.randint(1, 2)
@@ -145,14 +148,36 @@ class _Schedule:
             "gateway_crash": replica.restart_gateway,
             "replica_crash": partial(self._kill_replica, replica),
             "old_disk": lambda: replica.replace_disk(rng.randint(1, replica.archive.head_index)),
-            "partition": partial(self._interrupt_replica, replica, "has_quorum", False),
+            "partition": partial(self._interrupt_component, replica, "has_quorum", False),
             "majority_loss": self._lose_majority,
-            "archive_stall": partial(self._interrupt_replica, replica, "is_archive_stalled", True),
+            "archive_stall": partial(self._interrupt_component, replica, "is_archive_stalled", True),
             "agent_crash": client.restart_agent,
         }
         for kind in ("revocation", "enrolment", "rollback", "pause", "reconfiguration"):
             faults[kind] = partial(self._propose_operator_entry, replica, kind)
-        kind = rng.choice(list(faults))
+        self._inject_one_fault(faults)
+
+    def _inject_lease_fault(self) -> None:
+        rng = self._world.rng
+        replica, client = rng.choice(self._replicas), rng.choice(self._honest)
+        clock_error_seconds = rng.choice((-1, 1)) * 10 ** rng.uniform(0, 9)
+        self._inject_one_fault(
+            {
+                "rollout": partial(self._propose_operator_entry, replica, "rollout"),
+                "agent_crash": client.restart_agent,
+                "agent_full_disk": partial(self._interrupt_component, client.store, "is_full", True),
+                "agent_clock_change": partial(setattr, client, "clock_error_seconds", clock_error_seconds),
+            }
+        )
+
+    def schedule_lease_faults(self, round_count: int) -> None:
+        for _ in range(2 * round_count):
+            self._world.call_after(
+                self._world.rng.uniform(0, round_count * ROUND_SECONDS), self._inject_lease_fault
+            )
+
+    def _inject_one_fault(self, faults: dict[str, Callable[[], None]]) -> None:
+        kind = self._world.rng.choice(list(faults))
         self._fault_counts[kind] += 1
         faults[kind]()
 
@@ -208,7 +233,11 @@ class _Schedule:
             for index, other in enumerate(self._replicas)
         ]
         return ScheduleResult(
-            check_events([ClientHistory("model", "model", self._listener.events)], logs),
+            check_events(
+                [ClientHistory("model", "model", self._listener.events)],
+                logs,
+                lease_seconds=self._world.lease_seconds,
+            ),
             self._list_unrecovered_agents(replica.archive, healing_version),
             round_count,
             self._fault_counts,
@@ -216,12 +245,15 @@ class _Schedule:
 
 
 def run_fault_schedule(
-    seed: int, faulty_round_count: int = 10, has_icmp_errors: bool = False
+    seed: int, faulty_round_count: int = 10, has_icmp_errors: bool = False, has_lease_faults: bool = False
 ) -> ScheduleResult:
     """The same arguments give the same history.
 
     With `has_icmp_errors`, agents get reports of closed ports, which may be lost, late, repeated or false.
+    With `has_lease_faults`, the rollout changes, and agents have more restarts, full disks and wrong clocks.
     """
     schedule = _Schedule(seed, has_icmp_errors)
+    if has_lease_faults:
+        schedule.schedule_lease_faults(faulty_round_count)
     schedule.run_faulty_rounds(faulty_round_count)
     return schedule.run_recovery()

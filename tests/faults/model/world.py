@@ -7,6 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from fleetgrad.protocol.messages import LEASE_SECONDS
+
 ROUND_SECONDS = 30.0
 
 
@@ -24,6 +26,8 @@ class World:
     def __init__(self, seed: int) -> None:
         self.rng = random.Random(seed)
         self.now = 0.0
+        self.lease_seconds = 3 * ROUND_SECONDS if seed % 3 == 0 else LEASE_SECONDS
+        """A short lease expires within a schedule, and the real one outlasts its restarts."""
         self.rates = FaultRates()
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._event_numbers = itertools.count()

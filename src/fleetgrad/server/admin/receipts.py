@@ -1,4 +1,4 @@
-"""The administrator's own copy of each change to devices or to the rollout, which outlives the cluster.
+"""The administrator's copy of each rollback, device change and rollout change, which outlives the cluster.
 
 A restore applies the receipts that are newer than its backup. They hold no secret.
 """
@@ -31,6 +31,7 @@ class Receipt(msgspec.Struct, frozen=True):
     rollout: Rollout | None = None
     """Every share after the change, without the key."""
     rollout_unix_time: float = 0.0
+    rollback_source_version: int | None = None
 
     @property
     def position(self) -> tuple[int, int]:

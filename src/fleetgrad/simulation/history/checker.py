@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import RefusalReason
+from fleetgrad.protocol.messages import LEASE_SECONDS, RefusalReason
 from fleetgrad.simulation.history.clients import ClientView
 from fleetgrad.simulation.history.files import (
     ClientHistory,
@@ -34,6 +34,7 @@ def check_events(
     histories: Iterable[ClientHistory],
     logs: Sequence[ReplicaLog] = (),
     max_clock_skew_seconds: float = DEFAULT_MAX_CLOCK_SKEW_SECONDS,
+    lease_seconds: float = LEASE_SECONDS,
 ) -> CheckReport:
     """`logs` must be read after the last event. Clocks of different hosts may differ by the given skew."""
     findings = Findings()
@@ -45,6 +46,8 @@ def check_events(
             f"the history has {clients.request_count} requests and no reply, so there is nothing to check"
         )
     acknowledged_count = clients.check_promises(max_clock_skew_seconds)
+    for agent, permissions in clients.permissions.items():
+        permissions.check_leases(agent, lease_seconds, findings)
     log = LogView(logs, findings)
     if logs:
         log.compare_with_clients(clients)

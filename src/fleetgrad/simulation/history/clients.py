@@ -9,9 +9,16 @@ from msgspec import Struct
 
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import LATEST_VERSION, OutcomeCode
-from fleetgrad.simulation.history.events import PolicyInstalled, RefusalReceived, ReplyReceived, RequestSent
+from fleetgrad.simulation.history.events import (
+    PermissionChanged,
+    PolicyInstalled,
+    RefusalReceived,
+    ReplyReceived,
+    RequestSent,
+)
 from fleetgrad.simulation.history.files import ClientHistory
 from fleetgrad.simulation.history.findings import Findings, Promise
+from fleetgrad.simulation.history.permissions import PermissionHistory
 
 _TERMINAL_CODES = frozenset(int(code) for code in OutcomeCode if code.is_terminal)
 
@@ -58,6 +65,7 @@ class ClientView:
         self.payloads: defaultdict[tuple[str, int, str], PayloadView] = defaultdict(PayloadView)
         self.policy_digests: dict[int, str] = {}
         self.agents: set[str] = set()
+        self.permissions: defaultdict[str, PermissionHistory] = defaultdict(PermissionHistory)
         self.event_count = 0
         self.request_count = 0
         self.answered_request_count = 0
@@ -73,6 +81,9 @@ class ClientView:
         unanswered_keys: set[tuple[str, int]] = set()
         for event in history.events:
             self.event_count += 1
+            if isinstance(event, PermissionChanged):
+                self.permissions[event.agent].add_change(event)
+                continue
             if isinstance(event, PolicyInstalled):
                 self._add_policy(event.agent, event.version, event.policy_digest)
                 self._installations[event.agent].append((event.time, event.version))
@@ -88,6 +99,7 @@ class ClientView:
                 raise InputError(
                     f"{history.source}: agent={event.agent} counter={event.counter} has no request"
                 )
+            self.permissions[event.agent].add_reply(request, event)
             if key in unanswered_keys:
                 unanswered_keys.remove(key)
                 self.answered_request_count += 1
@@ -99,6 +111,7 @@ class ClientView:
     def _add_request(self, request: RequestSent) -> None:
         self.request_count += 1
         self.agents.add(request.agent)
+        self.permissions[request.agent].add_request(request)
         if submission := request.submission:
             key = (request.agent, submission.sequence, submission.digest)
             self.payloads[key].base_version = submission.base_version

@@ -48,6 +48,8 @@ class ReplyReceived(Event, tag="reply"):
     outcomes: tuple[tuple[int, int, int], ...]
     """(sequence, `OutcomeCode`, value) triples."""
     part: RecordedPart | None
+    may_act: bool | None = None
+    """None in histories of releases before 0.6.0."""
 
 
 class RefusalReceived(Event, tag="refusal"):
@@ -60,4 +62,8 @@ class PolicyInstalled(Event, tag="policy"):
     policy_digest: str
 
 
-ClientEvent = RequestSent | ReplyReceived | RefusalReceived | PolicyInstalled
+class PermissionChanged(Event, tag="permission"):
+    may_act: bool
+
+
+ClientEvent = RequestSent | ReplyReceived | RefusalReceived | PolicyInstalled | PermissionChanged

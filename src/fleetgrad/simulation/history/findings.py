@@ -34,6 +34,10 @@ class Promise(StrEnum):
     """An agent counts at most once for each window."""
     PAUSE_RULE = "pause_rule"
     """No version is committed from too few gradients, or during an operator's pause."""
+    PERMISSION_COMMITTED = "permission_committed"
+    """A reply permits a device to act if, and only if, the current rollout does and it is not revoked."""
+    PERMISSION_LEASED = "permission_leased"
+    """A device acts only within the lease of a request that it sent after it last received a stop."""
 
 
 @dataclass(frozen=True)

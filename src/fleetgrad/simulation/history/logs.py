@@ -26,6 +26,7 @@ from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.clients import ClientView, TerminalOutcome, format_outcome
 from fleetgrad.simulation.history.files import ReplicaLog
 from fleetgrad.simulation.history.findings import Findings, Promise
+from fleetgrad.simulation.history.permissions import PermissionLog
 
 
 class _Decision(NamedTuple):
@@ -51,7 +52,9 @@ class LogView:
         self._window_first_rounds = [0]
         self._first_open_round = 0
         self._last_used_windows: dict[str, int] = {}
+        self._permissions = PermissionLog()
         for entry in self._merge_logs(logs):
+            self._permissions.add_entry(entry, self._agent_names)
             self._add_entry(entry)
 
     def _merge_logs(self, logs: Sequence[ReplicaLog]) -> Iterator[Entry]:
@@ -180,6 +183,8 @@ class LogView:
         self._compare_versions(clients)
         self._compare_outcomes(clients)
         self._compare_payloads(clients)
+        for agent, permissions in clients.permissions.items():
+            permissions.compare_with_log(agent, self._permissions, self._findings)
 
     def _compare_versions(self, clients: ClientView) -> None:
         self._findings.checked_counts[Promise.VERSION_DURABLE] += len(clients.policy_digests)

@@ -15,6 +15,7 @@ from fleetgrad.simulation.history.events import (
     FORMAT_VERSION,
     ClientEvent,
     ClientHeader,
+    PermissionChanged,
     PolicyInstalled,
     RecordedPart,
     RecordedSubmission,
@@ -57,7 +58,13 @@ class EventListener(AgentListener):
         part = RecordedPart(reply.part.target_version, reply.part.policy_digest.hex()) if reply.part else None
         self._add_event(
             ReplyReceived(
-                self._clock(), name, request.counter, reply.schedule.max_version_lag, outcomes, part
+                self._clock(),
+                name,
+                request.counter,
+                reply.schedule.max_version_lag,
+                outcomes,
+                part,
+                reply.may_act,
             )
         )
 
@@ -65,6 +72,9 @@ class EventListener(AgentListener):
         self._add_event(
             PolicyInstalled(self._clock(), name, policy.version, policy.coefficients.digest.hex())
         )
+
+    def record_permission(self, name: str, may_act: bool, now: float) -> None:
+        self._add_event(PermissionChanged(self._clock(), name, may_act))
 
 
 class HistoryRecorder(EventListener):

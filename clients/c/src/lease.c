@@ -1,0 +1,33 @@
+/* Permission to act. */
+#include "internal.h"
+
+void fg_init_lease(fg_lease *lease, bool is_revoked) {
+    *lease = (fg_lease){.expiry_time = INT64_MIN, .stop_time = INT64_MIN, .is_revoked = is_revoked};
+}
+
+static bool reports_revocation(bool has_fetch, const fg_reply *reply) {
+    if (reply->refusal_reason != FG_SERVED)
+        return reply->refusal_reason == FG_REFUSAL_REVOKED;
+    for (size_t index = 0; index < reply->outcome_count; index++)
+        if (reply->outcomes[index].code == FG_OUTCOME_REVOKED)
+            return true;
+    return has_fetch && !reply->has_part;
+}
+
+bool fg_update_lease(fg_lease *lease, bool has_fetch, const fg_reply *reply, int64_t send_time, int64_t now) {
+    lease->is_revoked |= reports_revocation(has_fetch, reply);
+    if (lease->is_revoked || (reply->refusal_reason == FG_SERVED && !reply->may_act)) {
+        lease->expiry_time = INT64_MIN;
+        lease->stop_time = now;
+        return true;
+    }
+    /* Requests that were in flight together may have been served in either order. */
+    int64_t expiry_time = send_time + 1000 * (int64_t)FG_LEASE_SECONDS;
+    if (reply->has_part && send_time > lease->stop_time && expiry_time > lease->expiry_time)
+        lease->expiry_time = expiry_time;
+    return false;
+}
+
+uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now) {
+    return now < lease->expiry_time ? (uint32_t)((lease->expiry_time - now) / 1000) : 0;
+}

@@ -1,0 +1,129 @@
+"""Permission to act expires, and nothing but the operator gives it back to a stopped device."""
+
+import errno
+
+import pytest
+
+from fleetgrad import __version__
+from fleetgrad.coordinator import gateway
+from fleetgrad.coordinator.entries import Revocation
+from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollout import create_rollout
+from fleetgrad.protocol import codec
+from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity
+from tests.agent.harness import HOUR, SMALL_SPEC, Controller, MemoryStore, World
+
+
+class FailingStore(MemoryStore):
+    error_number = 0
+
+    def write(self, name, document):
+        if self.error_number == errno.EROFS or (self.error_number and document):
+            raise OSError(self.error_number, "cannot write")
+        super().write(name, document)
+
+
+@pytest.fixture
+def device():
+    """A device that acts. Its wall clock is `read_clock`."""
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FailingStore(), get_unix_time=lambda: device.read_clock())
+    device.read_clock = lambda: world.now
+    world.run_until(lambda: may_act(device), 60)
+    return device
+
+
+def may_act(device):
+    return bool(device.agent.policy and device.agent.policy.may_act)
+
+
+def restart_offline(device):
+    device.world.dead_replicas = {0, 1, 2}
+    device.start_agent()
+    assert not may_act(device)
+    device.world.run_for(0.001)
+
+
+@pytest.mark.parametrize("restart_hours", [None, 1, 7])
+@pytest.mark.parametrize("has_clock", [True, False])
+def test_offline_device_acts_until_its_lease_expires(device, restart_hours, has_clock):
+    world, frozen_time = device.world, device.world.now
+    world.dead_replicas = {0, 1, 2}
+    if not has_clock:
+        device.read_clock = lambda: frozen_time
+    acting_hours = []
+    for hour in range(1, 100):
+        world.run_for(HOUR)
+        if restart_hours and hour % restart_hours == 0:
+            restart_offline(device)
+        acting_hours += [hour] * may_act(device)
+    assert acting_hours == list(range(1, len(acting_hours) + 1))
+    expected_hours = 96 if has_clock or not restart_hours else 96 / (1 + 1 / restart_hours)
+    assert expected_hours - 2 <= len(acting_hours) < min(expected_hours + 4, 96)
+
+
+def test_lease_expires_without_a_poll(device):
+    now = device.get_clock_time()
+    assert device.agent.get_policy(now + LEASE_SECONDS - 60).may_act
+    assert not device.agent.get_policy(now + LEASE_SECONDS).may_act
+
+
+@pytest.mark.parametrize("clock_change_seconds", [-60, LEASE_SECONDS])
+def test_lease_that_a_restart_ended_does_not_return_with_the_clock(device, clock_change_seconds):
+    for offset in (clock_change_seconds, 0):
+        device.read_clock = lambda offset=offset: device.world.now + offset
+        restart_offline(device)
+        assert not may_act(device)
+
+
+@pytest.mark.parametrize("error_number", [0, errno.ENOSPC, errno.EROFS])
+@pytest.mark.parametrize("is_revoked", [True, False])
+def test_stop_outlasts_retries_and_a_restart(device, is_revoked, error_number):
+    world, device.store.error_number = device.world, error_number
+    world.run_until(lambda: device.agent.unresolved_count, HOUR)
+    world.commit_entry(Revocation([device.agent_index]) if is_revoked else create_rollout(0.0))
+    world.run_until(lambda: not may_act(device), 600)
+    for _ in range(300):
+        world.run_for(15)
+        assert not may_act(device)
+    if error_number == errno.ENOSPC:
+        device.store.error_number = 0
+    restart_offline(device)
+    assert not may_act(device)
+
+
+def test_rollback_that_was_not_saved_ends_the_saved_lease(device):
+    world, device.store.error_number = device.world, errno.ENOSPC
+    world.commit_entry(create_rollback(world.archive, 0, ""))
+    world.run_until(lambda: device.agent.policy.min_valid_version, 600)
+    assert may_act(device)
+    device.store.error_number = 0
+    restart_offline(device)
+    assert not may_act(device)
+
+
+def test_revocation_outlasts_a_cluster_that_lost_it(device):
+    device.world.commit_entry(Revocation([device.agent_index]))
+    device.world.run_until(lambda: not may_act(device), 600)
+    restored = Controller(World(SMALL_SPEC), store=device.store)
+    restored.world.run_until(restored.count_applied, HOUR)
+    assert not may_act(restored)
+
+
+def test_report_is_omitted_for_a_cluster_that_cannot_decode_it(device, monkeypatch):
+    def decode_without_report(data):
+        if codec.decode_request(data).report:
+            raise codec.DecodeError("flags are invalid")
+        return codec.decode_request(data)
+
+    world = device.world
+    device.agent.report_activity(DeviceActivity.REFUSING)
+    monkeypatch.setattr(gateway, "decode_request", decode_without_report)
+    world.run_until(lambda: device.count_applied() >= 3 or device.agent.refusal_reason, HOUR / 2)
+    assert device.agent.refusal_reason is None
+    assert sum(g.counters["refused_malformed"] for g in world.gateways) == 1
+    monkeypatch.undo()
+    device.has_gradients = False
+    world.run_until(lambda: device.requests[-1][1].report, 7 * HOUR, step_seconds=600)
+    activity, release = device.requests[-1][1].report
+    assert (activity, ".".join(map(str, release))) == (DeviceActivity.REFUSING, __version__)
