@@ -47,6 +47,7 @@ def test_rollback_ends_a_batch_of_episodes_at_the_next_exchange(restarts_gateway
         world.restart_gateway(index)
     wait_for_next_exchange(controller)
     controller.start_agent()
+    world.run_for(0.001)  # the first poll resumes the lease
     expected = get_deployed_action(Policy(2, world.archive.get_coefficients(2)))
     assert actor.select_action(controller.agent.policy, OBSERVATION) == expected
 

@@ -31,6 +31,8 @@ _HEDGE_PACING_SHARE = 0.15
 _PACING_SECONDS = 900.0
 _RESERVABLE_SHARE = 0.2
 """Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
+_PIPELINED_RESERVABLE_SHARE = 0.1
+"""The same on a slow link, whose many fetches in flight would otherwise leave no budget for hedges."""
 _MAX_OVERDUE_SHARE = 0.25
 """Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
 _SPARE_PART_COUNT_FOR_TWO = 5
@@ -73,7 +75,9 @@ class Sender:
         is_lossy = self._channel.sum_overdue_bytes() > _MAX_OVERDUE_SHARE * self._byte_budget
         if self._channel.link.has_outage or is_lossy:
             return min_part_count  # the reservations of lost requests would add up
-        return min(max(int(_RESERVABLE_SHARE * spare_part_count), min_part_count), MAX_PARTS_PER_REQUEST)
+        is_pipelined = self._channel.link.is_slow and self._sync.download is None
+        share = _PIPELINED_RESERVABLE_SHARE if is_pipelined else _RESERVABLE_SHARE
+        return min(max(int(share * spare_part_count), min_part_count), MAX_PARTS_PER_REQUEST)
 
     def is_over_pace(self, now: float, budget_share: float = _PACING_SHARE) -> bool:
         """True if the recent rate would exhaust `budget_share` of the budget before the end of an hour."""
