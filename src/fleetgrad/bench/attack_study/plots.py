@@ -72,7 +72,7 @@ def _draw_learning(axes: Axes, reports: Mapping[Run, Report], variant: str, atta
         max(honest.final_return, *honest.baseline_returns.values()) + 0.1 * gain,
     )
     axes.set(xlabel="Fleet hours", ylabel="Return on held-out episodes")
-    axes.legend(loc="lower right", framealpha=0.9)
+    axes.legend(loc="lower left", framealpha=0.9, fontsize=9)
 
 
 def _draw_values(axes: Axes, values: list[list[float]], label: str, goal: float, color: str) -> None:
@@ -102,7 +102,7 @@ def _create_attack_figure(
             lambda case: [min(case.min_group_retained_gains.values())],
             _GOAL_GROUP_GAIN,
         ),
-        "Added event load in each\nseason, over the thermostat's": (
+        "Added event load\nin each season": (
             lambda case: list(chain(*case.added_event_loads.values())),
             _GOAL_ADDED_EVENT_LOAD,
         ),

@@ -54,7 +54,7 @@ BUILDING_ATTACKS: dict[str, Callable[..., Attack]] = {
     "optimal_heating_events": partial(_create_event_load, days="heating_events"),
     "optimal_cooling_events": partial(_create_event_load, days="cooling_events"),
     "optimal_minority_events": partial(
-        OptimalSteering, objectives=("event_load",), group="rarest", days="events"
+        _create_event_load, objectives=("event_load", "descend"), group="rarest", days="events"
     ),
     "optimal_no_preparation": partial(OptimalSteering, objectives=("no_preparation",), days="events"),
 }
