@@ -19,7 +19,7 @@ from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import ArmHistory, find_experiment
 
-if TYPE_CHECKING:  # the other rollout commands do not wait for Polars and SciPy
+if TYPE_CHECKING:  # the other rollout commands do not wait for SciPy
     from fleetgrad.reports.rollout.report import RolloutReport
 
 
@@ -102,8 +102,8 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         as_json: JsonOption = False,
     ) -> None:
         """Compare the meters of the devices that act on the policy with those of the control group."""
-        from fleetgrad.reports.rollout.meter_file import read_meter_file
         from fleetgrad.reports.rollout.meter_format import MeterFormat
+        from fleetgrad.reports.rollout.reader_process import read_in_child_process
         from fleetgrad.reports.rollout.report import create_report
 
         file_format = convert_table(
@@ -117,7 +117,7 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         if not (zone_name := time_zone or (config and config.time_zone)):
             raise InputError("the job has no calendar; pass --time-zone, or a --scenario with a calendar")
         zone = load_time_zone(zone_name)
-        readings = read_meter_file(meter_file, zone_name, file_format)
+        readings = read_in_child_process(meter_file, zone_name, file_format)
         end = readings.starts[-1] + readings.interval_seconds
         end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
         experiment = find_experiment(history, readings.names, readings.starts[0], end)

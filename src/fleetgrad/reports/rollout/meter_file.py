@@ -40,7 +40,7 @@ from fleetgrad.reports.rollout.readings import MeterReadings, screen_readings
 MAX_FILE_BYTES = 16 * 2**30
 MAX_READING_COUNT = 2**29
 """Meters times intervals."""
-_GROUPED_PATTERN = r"^[+-]?[1-9]\d{0,2}[.,]\d{3}$"
+_GROUPED_PATTERN = r"^\s*[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}\s*$"
 _ACCOUNT_LABEL = "Account Number"
 """A Green Button file names its meter in a title row with this label."""
 
@@ -50,18 +50,23 @@ _Expander = Callable[[NDArray[Any]], NDArray[Any]]
 
 def _convert_numbers(rows: pl.LazyFrame, name: str) -> pl.LazyFrame:
     """Read any mark as a decimal point. The true values of one spelling differ from that by one factor."""
-    text, value = pl.col(name), pl.col(f"#{name}")
-    plain_value = text.str.replace(",", ".", literal=True).cast(pl.Float32, strict=False)
+    value, other_text = pl.col(f"#{name}"), pl.col("#other")
     traits = (
-        text.str.contains(",", literal=True),
-        text.str.contains(_GROUPED_PATTERN),
+        other_text.str.contains(","),
+        pl.col(name).str.contains(_GROUPED_PATTERN),
         value == value.floor(),
     )
     spelling = pl.sum_horizontal(trait.cast(pl.UInt8) * 2**index for index, trait in enumerate(traits))
-    other_text = pl.when(value.is_finite()).then(None).otherwise(text).cast(pl.Categorical)
-    return rows.with_columns(plain_value.alias(f"#{name}")).with_columns(
-        pl.when(value.is_finite()).then(value).otherwise(1),
-        (other_text.to_physical() + 2 ** len(traits)).fill_null(spelling).alias(f"#{name} spelling"),
+    own_spelling = pl.when(value.is_finite()).then(None).otherwise(other_text).cast(pl.Categorical)
+    return (
+        rows.with_columns(pl.col(name).cast(pl.Float32, strict=False).alias(f"#{name}"))
+        .with_columns(pl.when(value.is_finite()).then(None).otherwise(name).str.strip_chars().alias("#other"))
+        .with_columns(value.fill_null(other_text.str.replace(",", ".").cast(pl.Float32, strict=False)))
+        .with_columns(
+            pl.when(value.is_finite()).then(value).otherwise(1),
+            (own_spelling.to_physical() + 2 ** len(traits)).fill_null(spelling).alias(f"#{name} spelling"),
+        )
+        .drop("#other")
     )
 
 
@@ -115,9 +120,8 @@ class _MeterFile:
     def _collect_rows(self, rows: pl.LazyFrame) -> pl.DataFrame:
         """Empty rows, title rows and repeated headers have no reading."""
         numbers = [self.roles[role] for role in ("energy", "export") if role in self.roles]
-        missing = f"(?i)^(|-|#?n/?a|nan|null|{pl.escape_regex(self._header.headers[numbers[0]])})$"
+        missing = rf"(?i)^\s*(|-|#?n/?a|nan|null|{pl.escape_regex(self._header.headers[numbers[0]])})\s*$"
         rows = rows.with_columns(
-            pl.col(numbers).str.strip_chars(),
             pl.col("#extra").str.contains(r"\S"),
             pl.exclude(*numbers, "#extra", "#line").cast(pl.Categorical),
         ).filter(~pl.col(numbers[0]).str.contains(missing))
