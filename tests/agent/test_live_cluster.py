@@ -13,10 +13,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from benchmarks.testbed.relay import DelayRelay
 from fleetgrad.agent.identity import write_identity
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
-from fleetgrad.bench.controllers.relay import DelayRelay
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster

@@ -17,9 +17,9 @@ import pytest
 import safetensors.numpy
 from msgspec import structs
 
+from benchmarks.testbed.relay import DelayRelay
 from fleetgrad.agent.identity import write_identity
 from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
-from fleetgrad.bench.controllers.relay import DelayRelay
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig

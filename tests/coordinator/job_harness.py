@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
-from fleetgrad.bench.testbed.cluster import encode_scenario
+from benchmarks.testbed.cluster import encode_scenario
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
 from fleetgrad.config.weights_file import convert_to_tensors
 from fleetgrad.envs.factory import create_task

@@ -1,6 +1,6 @@
 import pytest
 
-from fleetgrad.bench.failover import Commit, create_trial
+from benchmarks.failover import Commit, create_trial
 
 
 def test_paused_rounds_delay_the_version_but_not_the_round():

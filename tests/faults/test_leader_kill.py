@@ -1,6 +1,6 @@
 import pytest
 
-from fleetgrad.bench.testbed.cluster import create_load_scenario, open_testbed
+from benchmarks.testbed.cluster import create_load_scenario, open_testbed
 from fleetgrad.deployment.local import LocalCluster
 
 

@@ -14,9 +14,9 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from fleetgrad.bench.controllers.fleet import enrol_identities
 from fleetgrad.bench.soak_study.readers import READER_COUNT, run_readers
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
-from fleetgrad.bench.testbed.clients import enrol_identities
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster

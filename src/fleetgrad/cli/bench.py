@@ -3,6 +3,7 @@
 import importlib
 import inspect
 import pkgutil
+from collections.abc import Callable
 from typing import Annotated, Any
 
 import typer
@@ -21,12 +22,7 @@ BENCHMARK_NAMES = [
 application = create_application()
 
 
-def _create_benchmark_application(name: str) -> typer.Typer:
-    module_name = name.replace("-", "_")
-    benchmark = getattr(
-        importlib.import_module(f"fleetgrad.bench.{module_name}"), f"run_{module_name}_benchmark"
-    )
-
+def create_benchmark_application(benchmark: Callable[..., Any]) -> typer.Typer:
     def run_and_print(as_json: bool, **options: Any) -> None:
         print_result(benchmark(**options), as_json)
 
@@ -52,4 +48,7 @@ def run_benchmark(
     """Run a benchmark and check its answers. `fleetgrad bench NAME --help` lists its options."""
     if name.replace("_", "-") not in BENCHMARK_NAMES:
         raise InputError(f"benchmark {name!r} is not one of: {', '.join(BENCHMARK_NAMES)}")
-    _create_benchmark_application(name)(args=context.args, prog_name=f"fleetgrad bench {name}")
+    module_name = name.replace("-", "_")
+    module = importlib.import_module(f"fleetgrad.bench.{module_name}")
+    benchmark = getattr(module, f"run_{module_name}_benchmark")
+    create_benchmark_application(benchmark)(args=context.args, prog_name=f"fleetgrad bench {name}")

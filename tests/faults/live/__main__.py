@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.bench.testbed.namespaces import enter_sandbox
+from benchmarks.testbed.namespaces import enter_sandbox
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 from tests.faults.live.campaign import plan_faults, run_campaign

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.bench.testbed.cluster import (
+from benchmarks.testbed.cluster import (
     PROGRESS_TIMEOUT_SECONDS,
     create_load_scenario,
     open_testbed,

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import get_args
 
-from fleetgrad.bench.testbed.cluster import LivenessError, wait_until
+from benchmarks.testbed.cluster import LivenessError, wait_until
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient

@@ -15,7 +15,7 @@ from typing import Literal
 
 import psutil
 
-from fleetgrad.bench.testbed.cluster import LivenessError, Testbed, wait_until
+from benchmarks.testbed.cluster import LivenessError, Testbed, wait_until
 from fleetgrad.protocol.messages import Refusal, RefusalReason
 from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.server.supervisor.processes import create_parent_death_hook

@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
-from fleetgrad.bench.testbed.namespaces import is_in_sandbox
+from benchmarks.testbed.namespaces import is_in_sandbox
 from fleetgrad.errors import FleetgradError
 
 _NETWORK = "192.0.2"

@@ -8,12 +8,12 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from functools import partial
 
+from benchmarks.testbed.hostile_client import HostileClient
 from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.store import Document
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.simulation.history.recorder import EventListener
-from fleetgrad.simulation.hostile_client import HostileClient
 from tests.faults.model.replicas import ModelReplica
 from tests.faults.model.world import World
 

@@ -102,3 +102,16 @@ class SmallFleet:
             for _, submission, outcome in log.list_applied():
                 if applied_versions.get((submission.sequence, submission.compute_digest())) != outcome.value:
                     raise FleetgradError(f"{name} was told {outcome}, but that version's manifest disagrees")
+
+
+def enrol_identities(cluster_directory: Path, name_prefix: str, count: int) -> list[Identity]:
+    admin = AdminClient(cluster_directory)
+    replicas, spec = admin.list_agent_addresses(), admin.get_job().spec
+    server_public_key = admin.get_server_key().public_key
+    identities = [
+        Identity(f"{name_prefix}-{index}", os.urandom(KEY_SIZE), server_public_key, replicas, spec)
+        for index in range(count)
+    ]
+    devices = [Device(i.name, derive_public_key(i.private_key)) for i in identities]
+    admin.enrol_devices(devices, allows_mixed_fleet=True)
+    return identities

@@ -1,4 +1,7 @@
-"""How late the next version is when the leader dies, and how much the fleet's traffic rises."""
+"""How late the next version is when the leader dies, and how much the fleet's traffic rises.
+
+Run `python -m benchmarks.failover --help` in the checkout.
+"""
 
 import asyncio
 import random
@@ -11,7 +14,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fleetgrad.bench.testbed.cluster import LivenessError, Testbed, open_testbed, wait_until
+from benchmarks.testbed.cluster import LivenessError, Testbed, open_testbed, wait_until
+from fleetgrad.cli.bench import create_benchmark_application
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, Scenario
 from fleetgrad.deployment.local import LocalCluster
@@ -213,3 +217,7 @@ def run_failover_benchmark(
         "violation_count": check.violation_count,
         "trials": [trial._asdict() for trial in trials],
     }
+
+
+if __name__ == "__main__":
+    create_benchmark_application(run_failover_benchmark)()

@@ -1,4 +1,7 @@
-"""UDP against HTTP under real packet delay and loss, and the agent's meter against the packets."""
+"""UDP against HTTP under real packet delay and loss, and the agent's meter against the packets.
+
+Run `python -m benchmarks.transports --help` in the checkout.
+"""
 
 import contextlib
 import itertools
@@ -8,10 +11,11 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from benchmarks.testbed.namespaces import enter_sandbox
+from benchmarks.testbed.tunnel import LOCAL_HOST, Tunnel, TunnelLink
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.bench.controllers.fleet import AgentLog, SmallFleet, create_small_fleet_config
-from fleetgrad.bench.controllers.tunnel import LOCAL_HOST, Tunnel, TunnelLink
-from fleetgrad.bench.testbed.namespaces import enter_sandbox
+from fleetgrad.cli.bench import create_benchmark_application
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
@@ -81,3 +85,7 @@ def run_transports_benchmark(minutes: float = 30.0) -> dict[str, Any]:
     if abs(captured_bytes - kernel_bytes) > 0.01 * kernel_bytes:
         raise FleetgradError(f"captured_bytes={captured_bytes} disagrees with kernel_bytes={kernel_bytes}")
     return {"captured_bytes": captured_bytes, "kernel_bytes": kernel_bytes, "conditions": rows}
+
+
+if __name__ == "__main__":
+    create_benchmark_application(run_transports_benchmark)()

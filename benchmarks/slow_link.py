@@ -1,4 +1,7 @@
-"""Agents whose packets are really delayed, on the unscaled clock, against a live cluster."""
+"""Agents whose packets are really delayed, on the unscaled clock, against a live cluster.
+
+Run `python -m benchmarks.slow_link --help` in the checkout.
+"""
 
 import contextlib
 import sys
@@ -8,8 +11,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from benchmarks.testbed.relay import DelayRelay
 from fleetgrad.bench.controllers.fleet import AgentLog, SmallFleet, create_small_fleet_config
-from fleetgrad.bench.controllers.relay import DelayRelay
+from fleetgrad.cli.bench import create_benchmark_application
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
@@ -94,3 +98,7 @@ def run_slow_link_benchmark(
         "agents_with_applied_gradient": acknowledged_count,
         "agents": agents,
     }
+
+
+if __name__ == "__main__":
+    create_benchmark_application(run_slow_link_benchmark)()

@@ -14,7 +14,8 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from fleetgrad.bench.testbed.clients import ClientGroup, enrol_identities
+from benchmarks.testbed.clients import ClientGroup
+from fleetgrad.bench.controllers.fleet import enrol_identities
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import EvaluationConfig, FleetConfig, JobConfig, Scenario

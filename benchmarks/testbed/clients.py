@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 import random
 import select
 import selectors
@@ -12,13 +11,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from benchmarks.testbed.hostile_client import HostileClient
 from fleetgrad.agent.identity import Identity
-from fleetgrad.coordinator.entries import Device
-from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, Refusal, RefusalReason, Reply
-from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.history.recorder import HistoryRecorder
-from fleetgrad.simulation.hostile_client import HostileClient
 
 _MAX_BURST_SECONDS = 0.1
 
@@ -26,19 +22,6 @@ _MAX_BURST_SECONDS = 0.1
 class _Connection(NamedTuple):
     client: HostileClient
     socket: socket.socket
-
-
-def enrol_identities(cluster_directory: Path, name_prefix: str, count: int) -> list[Identity]:
-    admin = AdminClient(cluster_directory)
-    replicas, spec = admin.list_agent_addresses(), admin.get_job().spec
-    server_public_key = admin.get_server_key().public_key
-    identities = [
-        Identity(f"{name_prefix}-{index}", os.urandom(KEY_SIZE), server_public_key, replicas, spec)
-        for index in range(count)
-    ]
-    devices = [Device(i.name, derive_public_key(i.private_key)) for i in identities]
-    admin.enrol_devices(devices, allows_mixed_fleet=True)
-    return identities
 
 
 class ClientGroup:

@@ -1,1 +1,0 @@
-"""A local cluster under recorded load, for the failover benchmark and the fault tests."""
