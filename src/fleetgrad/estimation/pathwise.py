@@ -4,15 +4,16 @@ This is the stochastic value gradient of Heess et al. (2015), without a value fu
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.episode_source import DifferentiableEpisodes
-from fleetgrad.estimation.trajectories import StepTerms, Trajectories
+from fleetgrad.estimation.trajectories import StepTerms, Trajectories, group_rows
 from fleetgrad.policy.heads import GaussianHead
-from fleetgrad.policy.network import backpropagate, split_layers
+from fleetgrad.policy.network import backpropagate
 from fleetgrad.policy.spec import PolicySpec
 
 
@@ -49,18 +50,23 @@ def iterate_pathwise_terms(
 
     Actions are measured in units of `spec.action_std`, which gives the weights the scale of advantages.
     """
-    member_count = len(member_parameters)
-    active = trajectories.active.reshape(member_count, -1)
+    active = trajectories.active
     feedback = np.zeros((*active.shape, spec.action_size, spec.observation_size), np.float32)
+    episode_count = len(active) // len(member_parameters)
     member_deltas = []
-    for index, episodes in enumerate(trajectories.split_members(member_count)):
-        layers, activations = split_layers(spec, member_parameters[index]), episodes.list_active_activations()
+    # One product for all members of a version, because BLAS repacks the transposed weights in every call.
+    for layers, rows in group_rows(spec, member_parameters, len(active)):
+        activations = trajectories.select_episodes(rows).list_active_activations()
         slopes = GaussianHead.compute_slopes(activations[-1]) / spec.action_std
         term_deltas = [backpropagate(layers, activations, slopes * unit) for unit in np.eye(spec.action_size)]
         jacobians = [deltas[0] @ layers[0][:-1].T for deltas in term_deltas]
-        feedback[index, active[index]] = spec.action_std * np.stack(jacobians, axis=1)
-        member_deltas.append(term_deltas)
-    gradients = compute_mean_gradients(batch, trajectories, feedback.reshape(*trajectories.samples.shape, -1))
-    weights = spec.action_std * gradients.reshape(*active.shape, -1)
+        feedback[rows][active[rows]] = spec.action_std * np.stack(jacobians, axis=1)
+        stops = active[rows].reshape(-1, episode_count * active.shape[1]).sum(axis=1).cumsum().tolist()
+        member_deltas += [
+            [[delta[start:stop] for delta in deltas] for deltas in term_deltas]
+            for start, stop in pairwise([0, *stops])
+        ]
+    weights = spec.action_std * compute_mean_gradients(batch, trajectories, feedback)
     for index, term_deltas in enumerate(member_deltas):
-        yield StepTerms(weights[index, active[index]].T, term_deltas)
+        rows = slice(index * episode_count, (index + 1) * episode_count)
+        yield StepTerms(weights[rows][active[rows]].T, term_deltas)

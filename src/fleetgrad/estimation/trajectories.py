@@ -90,7 +90,7 @@ def list_member_parameters(parameters: MemberParameters, member_count: int) -> S
     return [parameters] * member_count if isinstance(parameters, np.ndarray) else parameters
 
 
-def _group_rows(
+def group_rows(
     spec: PolicySpec, parameters: MemberParameters, row_count: int
 ) -> list[tuple[list[FloatArray], slice]]:
     """Return the layers and the rows of each run of members that share one parameter array."""
@@ -114,7 +114,7 @@ def run_episodes(
     """Run `batch` to its end. The noise of a (row, step) depends only on `rng`, not on `parameters`."""
     head = create_head(spec)
     observations = batch.get_observations()
-    groups = _group_rows(spec, parameters, len(observations))
+    groups = group_rows(spec, parameters, len(observations))
     shape = (len(observations), horizon)
     activations = [
         np.zeros((*shape, spec.observation_size), np.float32),

@@ -113,13 +113,13 @@ class BlockBasis:
 
     def project(self, full_gradient: FloatArray, block_index: int) -> FloatArray:
         """Return the gradient with respect to a block's real coefficients (integers times lattice_step)."""
-        products = full_gradient * self._get_direction(block_index)
+        direction = self._get_direction(block_index)
         if self.spec.block_count == 1:
-            return products.astype(np.float32, copy=False)
-        layers = split_layers(self.spec, products)
+            return (full_gradient * direction).astype(np.float32, copy=False)
+        layers, directions = split_layers(self.spec, full_gradient), split_layers(self.spec, direction)
         result = np.empty(self.spec.block_size, np.float32)
         for layer_index, rows, columns in self._iterate_groups():
-            result[columns] = layers[layer_index][rows].sum(axis=0)
+            result[columns] = np.einsum("ji,ji->i", layers[layer_index][rows], directions[layer_index][rows])
         return result
 
     def expand(self, values: FloatArray, block_index: int) -> FloatArray:

@@ -19,6 +19,7 @@ from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.factory import create_basis, resolve_job
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
@@ -113,6 +114,13 @@ class Trainer:
     def _get_attack_index(self, member_index: int) -> int | None:
         return member_index % len(self._attacks) if self.is_adversary(member_index) else None
 
+    def get_task_index(self, member_index: int) -> int:
+        """Return -1 for the honest task. Members with equal results can run their episodes in lockstep."""
+        attack_index = self._get_attack_index(member_index)
+        if attack_index is None or self._attack_tasks[attack_index] is get_training_task(self.task):
+            return -1
+        return attack_index
+
     def iterate_sessions(
         self, honest_model: AvailabilityModel, member_index: int, rng: random.Random
     ) -> Iterator[tuple[float, float]]:
@@ -141,7 +149,7 @@ class Trainer:
         """Fill in each job from its own building. All jobs on the same task run in lockstep."""
         groups: defaultdict[int, list[tuple[GradientJob, Task, FloatArray]]] = defaultdict(list)
         for job, coefficients in zip(jobs, policies, strict=True):
-            task, parameters = self.task, self._get_parameters(coefficients)
+            task, parameters = get_training_task(self.task), self._get_parameters(coefficients)
             if (attack_index := self._get_attack_index(job.member_index)) is not None:
                 task = self._attack_tasks[attack_index]
                 parameters = self._attacks[attack_index].alter_parameters(

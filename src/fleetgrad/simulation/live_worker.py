@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import ctypes
-import gc
 import os
 import socket
 import time
@@ -63,7 +62,6 @@ class LiveWorker:
     def run(self, start_time: float) -> FleetStatistics:
         """Run for the scenario's duration from `start_time` on the system's monotonic clock."""
         self._start_time = start_time
-        gc.set_threshold(100_000)  # at the default, the cyclic collector scans all agents again and again
         try:
             uvloop.run(self._run())
         finally:

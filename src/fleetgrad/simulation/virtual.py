@@ -10,8 +10,9 @@ import hashlib
 import math
 import tempfile
 import time
+from collections import defaultdict
 from concurrent.futures import Executor, ThreadPoolExecutor
-from itertools import chain, count
+from itertools import chain, count, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -45,7 +46,7 @@ from fleetgrad.simulation.virtual_worker import JobBatch, RoutedJob, VirtualWork
 from fleetgrad.simulation.workers import CONTEXT, WorkerPool, count_usable_cores
 from fleetgrad.storage.archive import Archive
 
-_EPISODES_PER_DUE_BATCH = 64
+_EPISODES_PER_DUE_BATCH = 96
 """The round waits for its slowest batch, so these are small."""
 _EPISODES_PER_EARLY_BATCH = 128
 """A larger batch shares more of the environment's overhead."""
@@ -154,13 +155,15 @@ class _Fleet:
                 return candidates, adversary_jobs
 
     def _create_batches(self, jobs: list[RoutedJob], episode_count: int) -> list[JobBatch]:
-        """Keep equal versions together, whichever worker's members the jobs belong to."""
-        jobs.sort(key=lambda routed: (routed.job.base_version, routed.job.member_index))
-        size = _choose_batch_size(self._trainer, episode_count)
-        return [
-            JobBatch(next(self._batch_numbers), jobs[start : start + size])
-            for start in range(0, len(jobs), size)
-        ]
+        """Split each task's jobs evenly, with equal versions together, whichever worker they belong to."""
+        groups: defaultdict[int, list[RoutedJob]] = defaultdict(list)
+        for routed in sorted(jobs, key=lambda routed: (routed.job.base_version, routed.job.member_index)):
+            groups[self._trainer.get_task_index(routed.job.member_index)].append(routed)
+        size, batches = _choose_batch_size(self._trainer, episode_count), []
+        for group in groups.values():
+            bounds = np.linspace(0, len(group), math.ceil(len(group) / size) + 1, dtype=int)
+            batches += [JobBatch(next(self._batch_numbers), group[slice(*span)]) for span in pairwise(bounds)]
+        return batches
 
     def _submit_jobs(self, jobs: list[RoutedJob]) -> list[Candidate]:
         shares: list[list[RoutedJob]] = [[] for _ in range(self._pool.worker_count)]

@@ -1,6 +1,7 @@
 """Objects that live in worker processes and are called in lockstep."""
 
 import contextlib
+import gc
 import multiprocessing
 import os
 import pickle
@@ -28,6 +29,7 @@ def _serve_calls(connection: Connection, factory: Callable[..., object], argumen
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # either can be sent to the whole process group
         signal.signal(signal_number, signal.SIG_IGN)  # the parent ends its workers
     try:
+        gc.set_threshold(100_000)  # at the default, the cyclic collector scans all agents again and again
         target = factory(*arguments)
         threadpool_limits(1)
         connection.send((None, os.getpid()))
