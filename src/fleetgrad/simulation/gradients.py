@@ -16,6 +16,8 @@ from fleetgrad.config.environment import RewardConfig
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.envs.buildings.calendar import read_calendar
+from fleetgrad.envs.buildings.simulated_logs import MemberFits, SimulatedControllers
+from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
@@ -99,6 +101,18 @@ class Trainer:
 
     def _wrap_attack_tasks(self) -> list[Task]:
         return [apply_task_wrapper(attack.wrap_task, self.task) for attack in self._attacks]
+
+    def _get_controllers(self) -> SimulatedControllers | None:
+        return self.task.training_task.controllers if isinstance(self.task, BuildingTask) else None
+
+    def compute_fits(self, member_indexes: list[int]) -> MemberFits:
+        """Fit the members' building models ahead of their first gradients. Other tasks have none."""
+        controllers = self._get_controllers()
+        return controllers.compute_fits(member_indexes) if controllers else {}
+
+    def add_fits(self, fits: MemberFits) -> None:
+        if controllers := self._get_controllers():
+            controllers.add_fits(fits)
 
     def intern_policy(self, policy: Policy) -> Coefficients:
         """Return one shared object per version, so that equal policies are batched and rebuilt once."""

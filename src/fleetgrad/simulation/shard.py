@@ -119,6 +119,14 @@ class Shard(AgentListener):
     def next_event_time(self) -> float:
         return self._events[0][0] if self._events else math.inf
 
+    def list_joining_members(self, end_time: float) -> list[int]:
+        """Return the members whose first session is yet to start, at `end_time` or before."""
+        return [
+            argument[0]
+            for time, _, _, member, argument in self._events
+            if member is None and time <= end_time
+        ]
+
     def run_due_events(self, get_time: Callable[[], float], max_count: int) -> None:
         """On a live clock, process up to `max_count` due events.
 

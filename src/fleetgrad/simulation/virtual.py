@@ -56,13 +56,13 @@ _CORES_PER_RESERVED_CORE = 16
 _ONLINE_AGENTS_PER_SHARD = 50
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
+_FIT_INTERVAL_ROUNDS = 30
 
 
-def _enrol_members(archive: Archive, trainer: Trainer, provisioning: Provisioning) -> None:
+def _create_enrolment(trainer: Trainer, provisioning: Provisioning) -> Enrolment:
     member_indexes = range(trainer.scenario.fleet.enrolled_count)
     labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
-    enrolment = Enrolment(provisioning.create_devices(member_indexes, labels))
-    archive.append_entries([create_entry(archive.state, enrolment, 0.0)])
+    return Enrolment(provisioning.create_devices(member_indexes, labels))
 
 
 def commit_local_round(archive: Archive, learner: Learner, candidates: list[Candidate], now: float) -> Round:
@@ -113,6 +113,14 @@ class _Fleet:
         self._archive, self._trainer = archive, trainer
         self._new_jobs: list[RoutedJob] = []
         self._batch_numbers = count()
+
+    def share_fits(self, end_time: float) -> None:
+        """Fit each member that joins by `end_time` once. Otherwise every worker fits it on first use."""
+        self._pool.start_call("fit_joining_members", end_time)
+        fits = dict(chain(*(share.items() for share in self._pool.wait_for_results())))
+        self._pool.start_call("add_fits", fits)
+        self._trainer.add_fits(fits)
+        self._pool.wait_for_results()
 
     def run_round(
         self, learner: Learner, open_time: float, close_time: float, lookahead_time: float
@@ -203,17 +211,19 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory, threadpool_limits(1):
         path = Path(directory) / "archive.sqlite"
         archive = Archive(path)
-        archive.append_entries([create_genesis_entry(scenario.job)])
-        recorder = RunRecorder(scenario, trainer.task, basis.spec)
-        parameters = basis.reconstruct(archive.get_coefficients(0))
-        recorder.record_policy(0.0, 0, parameters)
+        archive.connection.execute("PRAGMA synchronous = OFF")  # the file does not outlive the run
         shared_arguments = (scenario, provisioning, server_private_key, path, CONTEXT.Value("q", 0))
         argument_lists = [
             (*shared_arguments, index, member_ranges[index::worker_count]) for index in range(worker_count)
         ]
         # The pool closes first, which ends any call that the thread waits for.
         with ThreadPoolExecutor(1) as executor, WorkerPool(VirtualWorker, argument_lists) as pool:
-            _enrol_members(archive, trainer, provisioning)  # while the workers start
+            # All of this overlaps with the workers' start.
+            recorder = RunRecorder(scenario, trainer.task, basis.spec)
+            enrolment = executor.submit(_create_enrolment, trainer, provisioning)
+            archive.append_entries([create_genesis_entry(scenario.job)])
+            recorder.record_policy(0.0, 0, basis.reconstruct(archive.get_coefficients(0)))
+            archive.append_entries([create_entry(archive.state, enrolment.result(), 0.0)])
             if fills_large_machine:
                 pool.pin_workers()
             fleet = _Fleet(pool, executor, archive, trainer)
@@ -221,6 +231,8 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                 close_time = closed_count * round_seconds
                 lookahead_time = min(closed_count + 1, round_count) * round_seconds
                 open_time = close_time - round_seconds
+                if (closed_count - 1) % _FIT_INTERVAL_ROUNDS == 0:
+                    fleet.share_fits(close_time + _FIT_INTERVAL_ROUNDS * round_seconds)
                 if open_time // failover_seconds != close_time // failover_seconds:
                     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
                 candidates = fleet.run_round(learner, open_time, close_time, lookahead_time)

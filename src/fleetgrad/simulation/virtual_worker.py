@@ -14,6 +14,7 @@ from fleetgrad.agent.channel import Transmission
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.envs.buildings.simulated_logs import MemberFits
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.simulation.gradients import GradientJob, Trainer
@@ -75,6 +76,13 @@ class VirtualWorker:
         self._next_batch_number = next_batch_number
         self._due_results: list[Future[list[RoutedJob]]] = []
         self._early_results: list[Future[list[RoutedJob]]] = []
+
+    def fit_joining_members(self, end_time: float) -> MemberFits:
+        members = [index for shard in self._shards for index in shard.list_joining_members(end_time)]
+        return self._trainer.compute_fits(members)
+
+    def add_fits(self, fits: MemberFits) -> None:
+        self._trainer.add_fits(fits)
 
     def open_round(self, open_time: float, close_time: float, lookahead_time: float) -> list[RoutedJob]:
         """Run every member until it needs a gradient: to `close_time`, and if it can, to `lookahead_time`."""

@@ -64,6 +64,7 @@ class WorkerPool:
         # By default glibc returns each batch's activations to the kernel, and faults them in again.
         os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(2**25))
         os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(2**28))
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # otherwise each worker starts a thread per core
         self.worker_count = len(argument_lists)
         self._connections, self._processes = [], []
         for arguments in argument_lists:

@@ -37,6 +37,9 @@ _GAIN_CORRELATION = 0.7
 _OVERRIDE_PROBABILITY = _GAP_PROBABILITY = 0.3
 """Per day. An override holds a setpoint within 3 K of the preferred one; either lasts 1 to 7 hours."""
 
+MemberFits = dict[int, FloatArray]
+"""By member index: the midnight temperatures of its log, then the fields of `FittedModels`."""
+
 
 def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
     """Return what the controllers record under the tuned schedule. A member's rows are consecutive days."""
@@ -87,20 +90,12 @@ class SimulatedControllers:
 
     def __init__(self, create_problem: Callable[[IntArray, IntArray], ControlProblem], seed: int) -> None:
         self._create_problem, self._seed = create_problem, seed
-        self._values: dict[int, FloatArray] = {}
+        self._fits: MemberFits = {}
 
     def create_own_task(self, member_indexes: IntArray) -> tuple[OwnBuildingTask, IntArray]:
         """Return the task of the distinct members, and each row's building index in it."""
         distinct_members, building_indexes = np.unique(member_indexes, return_inverse=True)
-        if len(self._values) > _MAX_CACHED_COUNT:
-            self._values = {}
-        cache, members = self._values, distinct_members.tolist()
-        missing = [member for member in members if member not in cache]
-        for start in range(0, len(missing), _MEMBERS_PER_FIT):
-            chunk = missing[start : start + _MEMBERS_PER_FIT]
-            models, temperatures = self.fit_members(np.array(chunk))
-            cache.update(zip(chunk, np.vstack([temperatures.T, *models]).T, strict=True))
-        values = np.stack([cache[member] for member in members], axis=1)
+        values = np.stack(list(self.compute_fits(distinct_members.tolist()).values()), axis=1)
         problem = self._create_logged_problem(distinct_members)
         task = OwnBuildingTask(
             _select_nameplates(problem),
@@ -110,6 +105,22 @@ class SimulatedControllers:
             problem.reward,
         )
         return task, building_indexes
+
+    def compute_fits(self, members: list[int]) -> MemberFits:
+        """Return the fits of `members` in order, and cache those that are new."""
+        if len(self._fits) > _MAX_CACHED_COUNT:
+            self._fits = {}
+        cache = self._fits
+        missing = [member for member in members if member not in cache]
+        for start in range(0, len(missing), _MEMBERS_PER_FIT):
+            chunk = missing[start : start + _MEMBERS_PER_FIT]
+            models, temperatures = self.fit_members(np.array(chunk))
+            cache.update(zip(chunk, np.vstack([temperatures.T, *models]).T, strict=True))
+        return {member: cache[member] for member in members}
+
+    def add_fits(self, fits: MemberFits) -> None:
+        """Cache the result of `compute_fits` in another process."""
+        self._fits.update(fits)
 
     def fit_members(
         self, member_indexes: IntArray, day_count: int = FITTED_DAY_COUNT

@@ -63,7 +63,7 @@ class BuildingTask:
         nameplates_file = config.simulator.nameplates_file
         self.nameplates = nameplates or (read_nameplates(Path(nameplates_file)) if nameplates_file else None)
         self._logged_day_indexes = self._list_logged_days(fleet_date)
-        self._controllers: SimulatedControllers | None = None
+        self.controllers: SimulatedControllers | None = None
         needs_heating = config.homes or (self.calendar is not None and self.calendar.needs_heating)
         self.has_heating = needs_heating if config.heating is None else config.heating
         self._stock = None if config.simulator.is_distorted_fleet else self._create_stock()
@@ -110,7 +110,7 @@ class BuildingTask:
     def training_task(self) -> "BuildingTask":
         """This task, in which each fleet member trains as its controller does, and on its fitted model."""
         task = copy.copy(self)
-        task._controllers = self.create_controllers("fleet")
+        task.controllers = self.create_controllers("fleet")
         task.training_task = task
         return task
 
@@ -189,10 +189,10 @@ class BuildingTask:
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> BuildingEpisodes:
-        if self._controllers is None or population == "evaluation":
+        if self.controllers is None or population == "evaluation":
             return BuildingEpisodes(self.create_problem(population, member_indexes, episode_seeds))
         if population == "fleet":
-            own_task, building_indexes = self._controllers.create_own_task(member_indexes)
+            own_task, building_indexes = self.controllers.create_own_task(member_indexes)
             return own_task.start_episodes(population, building_indexes, episode_seeds)
         create_problem = partial(self.create_problem, population)
         problem, reward_scales = select_costly_days(create_problem, member_indexes, episode_seeds)

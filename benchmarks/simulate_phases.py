@@ -1,0 +1,53 @@
+"""Print where the main process of `fleetgrad bench simulate` spends its wall time.
+
+Usage: python benchmarks/simulate_phases.py HOURS [WORKER_COUNT]
+"""
+
+import sys
+import time
+from collections import defaultdict
+from typing import Any
+
+from fleetgrad.bench.simulate import run_simulate_benchmark
+from fleetgrad.learning.learner import NaturalGradientLearner
+from fleetgrad.simulation import virtual
+from fleetgrad.simulation.gradients import Trainer
+from fleetgrad.simulation.report import RunRecorder
+from fleetgrad.simulation.workers import WorkerPool
+
+PHASES = {
+    virtual: ["create_genesis_entry", "commit_local_round", "select_candidates", "create_gradient_batch"],
+    virtual._Fleet: ["share_fits", "run_round", "_run_honest_members"],
+    WorkerPool: ["wait_for_results"],
+    NaturalGradientLearner: ["prepare_step", "compute_step"],
+    Trainer: ["craft_gradients"],
+    RunRecorder: ["record_policy", "create_report"],
+}
+durations: defaultdict[str, list[float]] = defaultdict(list)
+
+
+def record_durations(owner: object, name: str) -> None:
+    function = getattr(owner, name)
+
+    def call_timed(*arguments: Any, **options: Any) -> Any:
+        start_time, caller = time.perf_counter(), sys._getframe(1)
+        result = function(*arguments, **options)
+        label = f"{name} in {caller.f_code.co_name}:{caller.f_lineno}"
+        durations[label].append(time.perf_counter() - start_time)
+        return result
+
+    setattr(owner, name, call_timed)
+
+
+def main() -> None:
+    for owner, names in PHASES.items():
+        for name in names:
+            record_durations(owner, name)
+    result = run_simulate_benchmark(None, float(sys.argv[1]), *map(int, sys.argv[2:]))
+    for label, values in durations.items():
+        print(f"{sum(values):.1f} s = {len(values)} x {1000 * sum(values) / len(values):.0f} ms: {label}")
+    print({name: round(value, 2) for name, value in result.items()})
+
+
+if __name__ == "__main__":
+    main()
