@@ -32,7 +32,7 @@ Only a reply with a part renews. A revoked device never gets one, so a 0.5.0 rep
 
 | Option | Result |
 |---|---|
-| Never save the lease | Safe against every storage fault. By calculation, a fleet that reboots nightly loses 31% of its acting time, and a power cut takes a region out of the next event. The C program does this, because it has no process that outlives a fetch |
+| Never save the lease | Safe against every storage fault. By calculation, a fleet that reboots nightly loses 35% of its acting time, and a power cut takes a region out of the next event. The C program does this, because it has no process that outlives a fetch |
 | A lease document, rewritten at each start and every 15 minutes | The extra write per start cut the applied gradients of a device that loses power at every 17th step from 13.4 to 8.8 (10 seeds), and failed that test |
 | The remaining time in the session, which is saved before each transmission anyway, and a marker file that a stop deletes | Chosen. No periodic write is added, and a stop needs no free space |
 

@@ -105,6 +105,30 @@ groups:
           summary: "Most submissions with {{ $labels.label }}={{ $labels.value }} are refused."
           runbook: docs/runbook.md#fleetgradlabelexcluded
 
+      - alert: FleetgradPolicyRefused
+        expr: >-
+          max by (job) (
+            (sum without (activity) (fleetgrad_activity_agents{online="true", activity=~"older_version|refusing"}) >= 3)
+            / sum without (activity) (fleetgrad_activity_agents{online="true", activity=~".*_version|refusing"})
+          ) > 0.2
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: More than 20% of the online devices that checked the latest version refuse it.
+          runbook: docs/runbook.md#fleetgradpolicyrefused
+
+      - alert: FleetgradLabelRefusesPolicy
+        expr: >-
+          max by (job, label, value) (
+            (sum without (activity) (fleetgrad_label_activity_agents{online="true", activity=~"older_version|refusing"}) >= 3)
+            / sum without (activity) (fleetgrad_label_activity_agents{online="true", activity=~".*_version|refusing"})
+          ) > 0.5
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "Most online devices with {{ $labels.label }}={{ $labels.value }} refuse the latest version."
+          runbook: docs/runbook.md#fleetgradlabelrefusespolicy
+
       - alert: FleetgradOverloaded
         expr: >-
           sum by (job, instance) (rate(fleetgrad_requests_total{result=~".*_overloaded"}[10m]))

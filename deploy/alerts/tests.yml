@@ -10,6 +10,10 @@ tests:
       - {series: 'fleetgrad_ready{job="fleetgrad"}', values: 1x200}
       - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad"}', values: 86400+60x200}
       - {series: 'fleetgrad_coalition_fraction{job="fleetgrad"}', values: 0x99 0.2 0x100}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="true", activity="latest_version"}', values: 2500x200}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="true", activity="refusing"}', values: 300x200}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="false", activity="refusing"}', values: 3000x200}
+      - {series: 'fleetgrad_label_activity_agents{job="fleetgrad", label="a", value="b", online="true", activity="refusing"}', values: 2x200}
       - {series: 'fleetgrad_version{job="fleetgrad"}', values: 0+2x200}
       - {series: 'fleetgrad_round_seconds{job="fleetgrad"}', values: 30x200}
       - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad"}', values: 1x200}
@@ -67,6 +71,10 @@ tests:
       - {series: 'fleetgrad_thermostat_return{job="fleetgrad-l"}', values: -2+0x1500}
       - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad-o"}', values: _x1480 0+60x20}
       - {series: 'fleetgrad_coalition_fraction{job="fleetgrad-p"}', values: 0.15x1500}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="latest_version"}', values: 100x1500}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="older_version"}', values: 0x1460 30x40}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="off"}', values: 2800x1500}
+      - {series: 'fleetgrad_label_activity_agents{job="fleetgrad-r", label="a", value="b", online="true", activity="refusing"}', values: 5x1500}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
       - {series: 'fleetgrad_disk_sync_seconds{job="fleetgrad-n"}', values: 0.4+0x1500}
@@ -91,6 +99,8 @@ tests:
           - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}
           - {labels: '{alertname="FleetgradCoalition", job="fleetgrad-p"}', value: 1}
+          - {labels: '{alertname="FleetgradPolicyRefused", job="fleetgrad-q"}', value: 1}
+          - {labels: '{alertname="FleetgradLabelRefusesPolicy", job="fleetgrad-r"}', value: 1}
 
   - name: a job update is no drop of the return, but a later drop is
     interval: 1m

@@ -18,10 +18,12 @@ from matplotlib.image import imread
 from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
+from fleetgrad.coordinator.entries import Rollout
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
+from fleetgrad.server.admin.rollout_summary import DeviceKind, summarize_rollout
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB
 
@@ -67,6 +69,18 @@ HEALTHY = replace(
 ROLLBACK = documents.TrainingEvent(
     1311, 9005.0, "rollback", f"version 7 as version 1235; {MARKUP}", 1235, False
 )
+RELEASE = "0.6.0"
+
+
+def create_rollout(fraction, **activity_counts):
+    """Of the online devices with the label `site`. Another 1,000 act on the latest version if they may."""
+    device_counts = {
+        DeviceKind((), bool(fraction), RELEASE, "latest_version" if fraction else "off", True): 1000
+    }
+    for activity, count in activity_counts.items():
+        device_counts[DeviceKind((("site", MARKUP),), bool(fraction), RELEASE, activity, True)] = count
+    return summarize_rollout(Rollout(b"", fraction), device_counts)
+
 
 expect.set_options(timeout=60_000)
 
@@ -132,6 +146,7 @@ class Viewer:
 def viewer(page):
     viewer = Viewer(page)
     with run_proxy(viewer.get_dashboard, lambda: viewer.suspects) as proxy:
+        viewer.proxy = proxy
         page.clock.install(time=0)
         page.clock.pause_at(10_000)
         page.goto(proxy.url.removesuffix("/"))
@@ -157,7 +172,7 @@ def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_gre
         replace(HEALTHY, status=status, thermostat_return=None, returns=[], rounds=[], labels=[], traffic=[])
     )
     viewer.expect_states("No quorum")
-    assert (page.locator(".empty").count(), page.locator(".badge.green").count()) == (8, 0)
+    assert (page.locator(".empty").count(), page.locator(".badge.green").count()) == (10, 0)
 
 
 @pytest.mark.parametrize(
@@ -166,6 +181,9 @@ def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_gre
         ({"round_overdue_seconds": 6.0}, "Stalled"),
         ({"rounds": [replace(HEALTHY.rounds[0], coalition_fraction=0.1)] * 10}, "Attack or fault"),
         ({"rounds": [replace(HEALTHY.rounds[0], coalition_fraction=0.2)]}, "Training"),
+        ({"status": replace(HEALTHY.status, enrolled_count=0, active_count=0)}, "No devices"),
+        ({"rollout": create_rollout(0.0, off=5)}, "Not deployed"),
+        ({"rollout": create_rollout(1.0, latest_version=5, refusing=5, overridden=900)}, "Training"),
         ({"thermostat_return": -3.0}, "Below thermostat"),
         ({"events": [replace(ROLLBACK, is_automatic=True)]}, "Automatic rollback"),
         ({"events": [replace(ROLLBACK, is_automatic=True, unix_time=5000.0)]}, "Training"),
@@ -182,6 +200,47 @@ def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_gre
 def test_each_problem_replaces_the_green_state(viewer, changes, expected_label):
     viewer.show_dashboard(replace(HEALTHY, **changes))
     viewer.expect_states(expected_label)
+
+
+def test_page_shows_what_devices_act_on(viewer, page):
+    rollout = create_rollout(1.0, latest_version=1, older_version=200, refusing=100, overridden=4)
+    viewer.show_dashboard(replace(HEALTHY, rollout=rollout))
+    viewer.expect_states("Policy refused")
+    assert f"300 of 1,301 in the fleet, 300 of 301 with site={MARKUP}." in page.inner_text("#notice")
+    assert viewer.read_figure("Acting") == ["1,201", "1,305 may act"]
+    cells = page.locator("#activities tr:last-child td").all_inner_texts()
+    assert cells == [f"site {MARKUP}", "305", "1", "200", "100", "4", "0", "0", "0"]
+    viewer.show_dashboard(replace(HEALTHY, rollout=create_rollout(0.0, latest_version=7)))
+    viewer.expect_states("Not stopped", "Not deployed")
+    assert "outside the rollout: 7." in page.inner_text("#notice")
+
+
+def test_late_gradients_are_expected_only_after_a_recent_rollback(viewer, page):
+    rounds = [replace(HEALTHY.rounds[0], outcome_counts={"applied": 1, "stale": 1})]
+    for unix_time, is_expected in ((8900.0, True), (5000.0, False)):
+        viewer.show_dashboard(
+            replace(HEALTHY, rounds=rounds, events=[replace(ROLLBACK, unix_time=unix_time)])
+        )
+        viewer.expect_states("Late gradients")
+        assert ("expected for a while after the rollback" in page.inner_text("#notice")) == is_expected
+
+
+def test_alarm_compares_suspects_with_active_devices_and_omits_quarantined_ones(viewer, page):
+    viewer.suspects = create_suspects("attic", "barn", suspect_count=69)
+    viewer.suspects.agents[0] = replace(viewer.suspects.agents[0], is_quarantined=True)
+    for _ in range(9):
+        viewer.show_dashboard(HEALTHY)
+    expect(page.locator("#suspects")).to_contain_text("barn")
+    viewer.show_dashboard(HEALTHY)
+    viewer.expect_states("Attack or fault")
+    assert "Suspects: barn and 68 more." in page.inner_text("#notice")
+    assert "attic" not in page.content()
+
+
+def test_old_token_is_not_reported_as_an_outage(viewer, page):
+    viewer.proxy._prefix = "/new-token"
+    page.clock.run_for(2000)
+    viewer.expect_states("Expired link")
 
 
 def test_page_turns_stale_within_ten_seconds_of_a_hanging_request(viewer, page):
@@ -265,10 +324,10 @@ def measure_contrast(screenshot):
 def test_page_is_legible_on_a_phone(viewer, page, color_scheme):
     page.emulate_media(color_scheme=color_scheme)
     page.set_viewport_size({"width": 390, "height": 800})
-    viewer.show_dashboard(DASHBOARD)
+    viewer.show_dashboard(replace(DASHBOARD, events=[ROLLBACK], rollout=create_rollout(1.0, refusing=12_345)))
     assert page.evaluate("document.documentElement.scrollWidth") == 390
-    box = page.get_by_text("Filtered at least").bounding_box()
-    assert box["x"] + box["width"] < 358
+    script = "panels => panels.filter(panel => panel.scrollWidth > panel.clientWidth).map(panel => panel.id)"
+    assert page.locator(".card > div").evaluate_all(script) == []
     assert min(measure_contrast(badge.screenshot()) for badge in page.locator(".badge").all()) >= 4.5
 
 

@@ -1,4 +1,5 @@
 from datetime import UTC, datetime, timedelta
+from urllib.request import Request, urlopen
 
 import pytest
 from msgspec.structs import replace
@@ -6,7 +7,7 @@ from msgspec.structs import replace
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import Fetch
+from fleetgrad.protocol.messages import DeviceActivity, DeviceReport, Fetch
 from fleetgrad.server.admin.rollout import read_device_arms
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB, WireDevice, run_command
@@ -57,3 +58,37 @@ def test_report_uses_the_committed_arms_and_tariff(tmp_path):
         report = run_command(directory, "rollout", "report", meter_path)
     assert report["acting_count"] == len(acting)
     assert report["metrics"]["cost"]["difference"]["value"] == pytest.approx(-24 * 0.25, rel=1e-4)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_commands_metrics_and_dashboard_count_what_devices_report(tmp_path):
+    directory = tmp_path / "cluster"
+    activities = ["latest_version", "latest_version", "older_version", "refusing", "overridden"]
+    requests = [{"report": DeviceReport(DeviceActivity[name.upper()], (0, 6, 1))} for name in activities]
+    requests += [{"settings_digest": bytes(4)}, {}]
+    with LocalCluster(directory, JOB):
+        admin = AdminClient(directory)
+        devices = [WireDevice(admin, f"device-{index}") for index in range(8)]
+        admin.enrol_devices(replace(d.device, labels={"site": "a", "serial": d.name}) for d in devices)
+        admin.set_rollout(1)
+        devices[3].wait_for_reply(admin.replicas[1], fetch=Fetch(0), **requests[0])
+        for index, fields in enumerate(requests):
+            devices[index].wait_for_reply(admin.replicas[index % 3], fetch=Fetch(0), **fields)
+        result = run_command(directory, "rollout", "show")
+        expected = {"latest_version": 2, "older_version": 1, "refusing": 1, "overridden": 1, "unknown": 3}
+        assert result["activity_counts"] == result["labels"][-1]["activity_counts"] == expected
+        assert result["release_counts"] == {"0.6.1": 5, "0.5.0": 1, "0.4.0 or earlier": 1, "unknown": 1}
+        assert [label.activity_counts for label in admin.get_dashboard().rollout.labels] == [expected]
+        assert run_command(directory, "agents", "show", "device-6")["release"] == "0.4.0 or earlier"
+
+        url = f"http://127.0.0.1:{admin.replicas[2].metrics_port}/metrics"
+        for headers in ({}, {"Authorization": f"Bearer {admin.get_server_key().metrics_token}"}):
+            with urlopen(Request(url, headers=headers)) as response:
+                text = response.read().decode()
+            assert 'fleetgrad_activity_agents{activity="refusing",online="true"} 1.0' in text
+            assert ('activity="refusing",label="site",online="true",value="a"} 1.0' in text) == bool(headers)
+
+        result = run_command(directory, "rollout", "set", 0)
+        assert (result["acting_count"], result["unstopped_count"]) == (1, 4)
+        assert [row["name"][-1] for row in run_command(directory, "rollout", "devices")] == list("0126")

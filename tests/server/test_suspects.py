@@ -12,8 +12,9 @@ from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.device_queries import answer_device_query
+from fleetgrad.server.admin.device_queries import list_outcomes, query_devices
 from fleetgrad.server.admin.log_queries import answer_log_query
+from fleetgrad.server.admin.round_statistics import RoundStatistics
 from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
 from fleetgrad.server.admin.writes import plan_write
@@ -34,7 +35,7 @@ def commit_request(coordinator, request_type, *arguments):
 
 
 def get_last_outcome(coordinator, name):
-    [record] = answer_device_query(coordinator.archive, api.ListOutcomes(name, 1))
+    [record] = list_outcomes(coordinator.archive, name, 1)
     return record.outcome, record.rule, record.score
 
 
@@ -113,6 +114,18 @@ def test_suspects_are_the_faulty_devices_with_the_right_evidence():
     ]
 
 
+def test_device_of_a_mostly_offline_fleet_is_silent_only_after_a_lease():
+    coordinator, rng = (
+        Coordinator(agent_count=10, min_active_agents=3, max_adversary_fraction=0),
+        np.random.default_rng(0),
+    )
+    for _ in range(4):
+        submit_rows(coordinator, rng.normal(size=(3, SPEC.block_size)), rng)
+        coordinator.close_round()
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {}, expired_indexes=[9])
+    assert [device.name for device in suspects.silent] == ["device-8"]
+
+
 @pytest.mark.parametrize("scales", [[1], [0, 0, 0], [1, 1, 1], [1, 3e38, 1e-40, 0], [1] * 300])
 def test_statistics_are_finite_for_degenerate_rows(scales):
     assert np.isfinite(compute_row_statistics(np.outer(scales, np.ones(8)).astype(np.float32))).all()
@@ -133,8 +146,10 @@ def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):
     client.submit(submission := client.create_submission())
     coordinator.close_round()
     assert client.query(submission).code == OutcomeCode.APPLIED
+    rounds = RoundStatistics().update_snapshot(coordinator.archive).rounds
+    assert rounds[0].outcome_counts.keys() == {"applied", "quarantined"}
     reopened = Archive(tmp_path / "archive.sqlite", read_only=True)
-    [device] = answer_device_query(reopened, api.ListDevices({}, False, 0, 10, quarantined_only=True))
+    [device] = query_devices(reopened, api.ListDevices({}, False, 0, 10, quarantined_only=True))
     assert (device.name, device.is_quarantined) == ("device-1", True)
     audit = answer_log_query(reopened, api.ListAdminEntries(None, 2))
     assert [(e.action, e.details) for e in audit] == [

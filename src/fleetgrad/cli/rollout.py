@@ -4,45 +4,44 @@ from collections import Counter
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import safetensors.numpy
 import typer
 
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_assignments
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
-from fleetgrad.coordinator.entries import LabelShare
-from fleetgrad.coordinator.rollout import find_share, format_labels, may_device_act
+from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceCounts
 from fleetgrad.server.admin.rollout import read_device_arms
+from fleetgrad.server.admin.rollout_summary import classify_device, summarize_rollout
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 application = create_application("Choose which devices act on the policy, and measure the savings.")
 
 
-def _describe_rollout(client: AdminClient) -> dict[str, Any]:
-    rollout, device_counts, acting_counts = client.get_rollout(), Counter[str](), Counter[str]()
-    for device in client.iterate_devices({}):
-        if not device.is_revoked:
-            rule = format_labels(find_share(rollout, device.labels).labels)
-            device_counts[rule] += 1
-            acting_counts[rule] += may_device_act(rollout, compute_agent_id(device.name), device.labels)
-    return {
-        "fraction": rollout.fraction,
-        "device_count": device_counts.total(),
-        "acting_count": acting_counts.total(),
-        "shares": [
-            {
-                "labels": share.labels,
-                "fraction": share.fraction,
-                "device_count": device_counts[format_labels(share.labels)],
-                "acting_count": acting_counts[format_labels(share.labels)],
-            }
-            for share in (*rollout.label_shares, LabelShare({}, rollout.fraction))
-        ],
-    }
+def _create_row(counts: DeviceCounts, **fields: Any) -> dict[str, Any]:
+    names = ("device_count", "acting_count", "activity_counts")
+    return fields | {name: getattr(counts, name) for name in names}
+
+
+def _describe_rollout(client: AdminClient, as_json: bool) -> dict[str, Any]:
+    rollout = client.get_rollout()
+    devices = (device for device in client.iterate_devices({}) if not device.is_revoked)
+    summary = summarize_rollout(rollout, Counter(classify_device(rollout, device) for device in devices))
+    if old_count := summary.release_counts.get(UNREPORTED_RELEASE):
+        typer.echo(
+            f"warning: firmware {UNREPORTED_RELEASE} ignores the rollout; device_count={old_count}",
+            err=True,
+        )
+    document = msgspec.structs.asdict(summary)
+    if not as_json:
+        document["shares"] = [_create_row(s, labels=s.labels, fraction=s.fraction) for s in summary.shares]
+        document["labels"] = [_create_row(row, label=f"{row.key}={row.value}") for row in summary.labels]
+    return _create_row(summary, fraction=summary.fraction) | document
 
 
 @application.command("set")
@@ -58,29 +57,30 @@ def set_rollout(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Commit the share of devices that acts on the policy. The others keep their schedule."""
+    """Commit the share of devices that acts on the policy. The others are the control group."""
     client, labels = AdminClient(directory), parse_assignments(label)
     if labels and next(client.iterate_devices(labels, page_size=1), None) is None:
         raise InputError(f"no device has the labels {format_labels(labels)}")
     result = client.set_rollout(fraction, labels, keeps_label_shares, reason)
-    print_result({"entry_index": result.head_index, **_describe_rollout(client)}, as_json)
+    print_result({"entry_index": result.head_index, **_describe_rollout(client, as_json)}, as_json)
 
 
 @application.command("show")
 def print_rollout(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
-    """Show each share, and how many devices act."""
-    print_result(_describe_rollout(AdminClient(directory)), as_json)
+    """Show each share, how many devices may act, and what they report."""
+    print_result(_describe_rollout(AdminClient(directory), as_json), as_json)
 
 
 @application.command("devices")
 def list_device_arms(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
-    """List the devices that act."""
+    """List the devices that may act or have not stopped, with their last report."""
     client = AdminClient(directory)
     rollout = client.get_rollout()
+    names = ("name", "labels", "release", "activity", "last_fetch_time")
     rows = [
-        {"name": device.name, "labels": device.labels}
+        {name: getattr(device, name) for name in names} | {"is_in_rollout": kind.is_in_rollout}
         for device in client.iterate_devices({})
-        if not device.is_revoked and may_device_act(rollout, compute_agent_id(device.name), device.labels)
+        if (kind := classify_device(rollout, device)).is_in_rollout or kind.is_unstopped
     ]
     print_result(rows, as_json)
 

@@ -175,9 +175,9 @@ class Gateway:
                     self._rollback_version = max(self._rollback_version, step.version)
                 case Enrolment(devices=devices):
                     for device in devices:
-                        self._sessions.evict(compute_agent_id(device.name))
+                        self._sessions.evict_session(compute_agent_id(device.name))
                 case Revocation(agent_indexes=agent_indexes):
-                    self._sessions.revoke(set(agent_indexes))
+                    self._sessions.revoke_sessions(set(agent_indexes))
                     for agent_index in agent_indexes:
                         self.pending.remove_agent(agent_index)
         self._applied_index = state.head_index
@@ -199,8 +199,8 @@ class Gateway:
             return
         exchange.session = session
         request, state = exchange.request, self._committed.state
-        if request.settings_digest is not None:
-            session.fault, session.report_time = request.fault, now
+        if request.fetch is not None:
+            session.record_fetch(request, now)
         submission = request.submission
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
             self._responder.refuse_exchange(exchange, RefusalReason.CATCHING_UP)

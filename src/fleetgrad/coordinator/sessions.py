@@ -9,13 +9,15 @@ from collections.abc import Iterable
 
 from fleetgrad.coordinator.committed import AgentRecord, CommittedState
 from fleetgrad.protocol.envelope import EnvelopeError, SessionKeys, derive_public_key
-from fleetgrad.protocol.messages import DeviceFault
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault, DeviceReport, Request
 
 MAX_SESSIONS = 250_000
 REPLAY_WINDOW_SIZE = 64
 BURST_TOKENS = 64.0
 TOKENS_PER_ROUND = 8.0
 """One token buys one reply datagram. An honest agent uses about two per window."""
+_REPORT_WITHOUT_STATUS = DeviceReport(DeviceActivity.UNKNOWN, (0, 4, 0))
+_REPORT_WITH_STATUS = DeviceReport(DeviceActivity.UNKNOWN, (0, 5, 0))
 
 
 class Session:
@@ -31,6 +33,7 @@ class Session:
         "keys",
         "labels_json",
         "next_refusal_time",
+        "report",
         "report_time",
         "virtual_time",
     )
@@ -42,7 +45,8 @@ class Session:
         self.keys = keys
         self.labels_json = sys.intern(record.labels_json)  # most devices share theirs with many others
         self.fault = DeviceFault.NONE
-        """What the device reported at `report_time`."""
+        self.report = _REPORT_WITHOUT_STATUS
+        """With `fault`, what the device's fetch at `report_time` said."""
         self.report_time = float("-inf")
         self.highest_counter = 0
         self.next_refusal_time = float("-inf")
@@ -52,6 +56,11 @@ class Session:
         self._counter_bitmap = 0
         self._tokens = BURST_TOKENS
         self._refill_time = float("-inf")
+
+    def record_fetch(self, request: Request, now: float) -> None:
+        """Firmware that sends no report is recognized by the sections that it does send."""
+        implied_report = _REPORT_WITHOUT_STATUS if request.settings_digest is None else _REPORT_WITH_STATUS
+        self.report, self.fault, self.report_time = request.report or implied_report, request.fault, now
 
     def accept_counter(self, counter: int) -> bool:
         """Record `counter`. Return False if it was seen before or is older than the replay window."""
@@ -110,10 +119,10 @@ class SessionCache:
             self._sessions.popitem(last=False)
         return session
 
-    def evict(self, agent_id: int) -> None:
+    def evict_session(self, agent_id: int) -> None:
         self._sessions.pop(agent_id, None)
 
-    def revoke(self, agent_indexes: set[int]) -> None:
+    def revoke_sessions(self, agent_indexes: set[int]) -> None:
         for session in self._sessions.values():
             if session.agent_index in agent_indexes:
                 session.is_revoked = True

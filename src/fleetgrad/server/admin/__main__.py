@@ -9,14 +9,19 @@ from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.fault_reports import collect_faults
+from fleetgrad.server.admin.device_reports import COLLECTION_TIMEOUT_SECONDS, DeviceReports
 from fleetgrad.server.admin.job_migration import migrate_job_inputs
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.admin.status import StatusCollector
 from fleetgrad.server.archiver.peer_copy import forward_archive_file
-from fleetgrad.server.connections import create_local_etcd_client, create_session, serve_routes
+from fleetgrad.server.connections import (
+    create_local_etcd_client,
+    create_session,
+    fetch_document,
+    serve_routes,
+)
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.tls import create_admin_server_context, load_server_private_key
@@ -35,11 +40,15 @@ async def serve_admin(config: ReplicaConfig) -> None:
     host, address = config.listen_host, config.address
     async with create_session(config) as session:
         log = CommitLog(create_local_etcd_client(config, session))
-        monitor = Monitor(config, follower, reader, log, StatusCollector(config, session, reader))
-        server_private_key = load_server_private_key(config)
-        service = AdminService(
-            follower, reader, log, monitor, server_private_key, partial(collect_faults, config, session)
+        collector = StatusCollector(config, session, reader)
+        reports = DeviceReports(
+            config.data_path / "device-reports",
+            collector.list_worker_urls(),
+            lambda url: fetch_document(session, url, bytes, COLLECTION_TIMEOUT_SECONDS),
         )
+        monitor = Monitor(config, follower, reader, log, collector, reports)
+        server_private_key = load_server_private_key(config)
+        service = AdminService(follower, reader, log, monitor, server_private_key, reports)
         public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
         archiver_url = config.format_local_url(address.archiver_port)
         admin_routes = [
@@ -57,7 +66,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
             serve_routes(host, address.metrics_port, public_routes, None),
         ):
             migration = migrate_job_inputs(config.name, follower, monitor, service)
-            await asyncio.gather(follower.poll_archive(0.02), migration)
+            await asyncio.gather(follower.poll_archive(0.02), reports.follow_reports(), migration)
 
 
 def main() -> None:

@@ -208,5 +208,14 @@ LogQuery = (
     | GetVersion
     | ListAdminEntries
 )
-DeviceQuery = FindDevices | ListDevices | ListOutcomes
-Request = GetStatus | GetDashboard | GetServerKey | ListSuspects | LogQuery | DeviceQuery | WriteRequest
+DeviceQuery = FindDevices | ListDevices
+Request = (
+    GetStatus
+    | GetDashboard
+    | GetServerKey
+    | ListOutcomes
+    | ListSuspects
+    | LogQuery
+    | DeviceQuery
+    | WriteRequest
+)

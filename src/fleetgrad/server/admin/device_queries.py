@@ -87,18 +87,14 @@ def _read_outcome(archive: Archive, entry_index: int, record: ManifestRecord) ->
     )
 
 
-def _list_outcomes(archive: Archive, name: str, max_count: int) -> list[OutcomeRecord]:
+def list_outcomes(archive: Archive, name: str, max_count: int) -> list[OutcomeRecord]:
     [device] = get_devices(archive, [name])
     return [
         _read_outcome(archive, *row) for row in archive.decisions.list_records(device.agent_index, max_count)
     ]
 
 
-def answer_device_query(archive: Archive, query: api.DeviceQuery) -> object:
-    match query:
-        case api.FindDevices():
-            return _find_devices(archive, query.names)
-        case api.ListDevices():
-            return _list_devices(archive, query)
-        case api.ListOutcomes():
-            return _list_outcomes(archive, query.name, query.max_count)
+def query_devices(archive: Archive, query: api.DeviceQuery) -> list[DeviceRecord]:
+    if isinstance(query, api.FindDevices):
+        return _find_devices(archive, query.names)
+    return _list_devices(archive, query)

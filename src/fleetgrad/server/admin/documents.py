@@ -77,6 +77,42 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     public_key: str
     """In hexadecimal."""
     is_quarantined: bool = False
+    release: str | None = None
+    """This and the following fields are from the device's last fetch, if a replica remembers one."""
+    activity: str = "unknown"
+    """A `DeviceActivity`."""
+    last_fetch_time: str | None = None
+    is_online: bool = False
+
+
+class DeviceCounts(msgspec.Struct, kw_only=True):
+    """Of devices that are not revoked."""
+
+    device_count: int = 0
+    acting_count: int = 0
+    """Those that may act: they are in the rollout, or their firmware ignores it."""
+    activity_counts: dict[str, int] = {}
+    """By the `DeviceActivity` that each device last reported."""
+    online_activity_counts: dict[str, int] = {}
+
+
+class ShareCounts(DeviceCounts):
+    labels: dict[str, str]
+    fraction: float
+
+
+class LabelCounts(DeviceCounts):
+    key: str
+    value: str
+
+
+class RolloutSummary(DeviceCounts):
+    fraction: float
+    unstopped_count: int
+    """The devices outside the rollout that last reported acting, or whose firmware ignores the rollout."""
+    release_counts: dict[str, int]
+    shares: list[ShareCounts]
+    labels: list[LabelCounts]
 
 
 class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -126,7 +162,7 @@ class Suspects(msgspec.Struct, frozen=True):
     """Highest score first."""
     sensor_faults: list[SensorFault]
     silent: list[SilentDevice]
-    """Without a submission in the newer half of the rounds. Those with the most before that come first."""
+    """Absent for longer than is usual in this fleet. Those with the most submissions before come first."""
 
 
 class VersionSummary(msgspec.Struct, frozen=True):
@@ -228,4 +264,6 @@ class Dashboard(msgspec.Struct, frozen=True):
     traffic: list[WorkerTraffic]
     events: list[TrainingEvent] = []
     """Newest first."""
+    rollout: RolloutSummary | None = None
+    """None from a replica of an earlier release."""
     unix_time: float = msgspec.field(default_factory=time.time)

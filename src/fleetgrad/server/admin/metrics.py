@@ -8,6 +8,8 @@ from prometheus_client.registry import Collector
 
 from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
+from fleetgrad.protocol.messages import DeviceActivity
+from fleetgrad.server.admin.documents import DeviceCounts, RolloutSummary
 from fleetgrad.server.admin.round_statistics import StatisticsSnapshot
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
@@ -35,10 +37,18 @@ def _create_gauge(name: str, description: str, value: float | None) -> Metric:
     return _create_family(GaugeMetricFamily, name, description, [], [] if value is None else [([], value)])
 
 
+def _iterate_activity_samples(counts: DeviceCounts, *label_values: str) -> Samples:
+    for activity in (activity.name.lower() for activity in DeviceActivity):
+        online_count = counts.online_activity_counts.get(activity, 0)
+        yield (*label_values, activity, "true"), online_count
+        yield (*label_values, activity, "false"), counts.activity_counts.get(activity, 0) - online_count
+
+
 @dataclass(frozen=True)
 class ReplicaMetrics(Collector):
     state: State
     statistics: StatisticsSnapshot
+    rollout: RolloutSummary
     workers: list[GatewayStatus | None]
     has_quorum: bool
     is_leader: bool
@@ -60,6 +70,7 @@ class ReplicaMetrics(Collector):
         yield from self._collect_gateway()
         yield from self._collect_training()
         yield from self._collect_outcomes()
+        yield from self._collect_rollout()
 
     def _collect_replica(self) -> Iterator[Metric]:
         is_ready = all(worker and not worker.refusal_reason for worker in self.workers)
@@ -126,6 +137,34 @@ class ReplicaMetrics(Collector):
         yield _create_gauge("evaluated_return", "Mean return on held-out episodes.", self.evaluated_return)
         yield _create_gauge(
             "thermostat_return", "The thermostat on the same episodes.", self.thermostat_return
+        )
+
+    def _collect_rollout(self) -> Iterator[Metric]:
+        rollout = self.rollout
+        yield _create_gauge("rollout_agents", "Devices that may act on the policy.", rollout.acting_count)
+        yield _create_gauge(
+            "unstopped_agents", "Devices that act outside the rollout.", rollout.unstopped_count
+        )
+        yield _create_family(
+            GaugeMetricFamily,
+            "activity_agents",
+            "Devices by the activity that they last reported.",
+            ["activity", "online"],
+            _iterate_activity_samples(rollout),
+        )
+        yield _create_family(
+            GaugeMetricFamily,
+            "label_activity_agents",
+            "Devices by label and by the activity that they last reported.",
+            ["label", "value", "activity", "online"],
+            [s for label in rollout.labels for s in _iterate_activity_samples(label, label.key, label.value)],
+        )
+        yield _create_family(
+            GaugeMetricFamily,
+            "release_agents",
+            "Devices by the release of their firmware.",
+            ["release"],
+            [([release], count) for release, count in rollout.release_counts.items()],
         )
 
     def _collect_outcomes(self) -> Iterator[Metric]:

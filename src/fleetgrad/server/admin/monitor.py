@@ -11,17 +11,20 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import generate_latest
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.admin.device_queries import count_devices
-from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, TrainingEvent
+from fleetgrad.server.admin.device_reports import DeviceReports
+from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, RolloutSummary, TrainingEvent
 from fleetgrad.server.admin.events import EventHistory
 from fleetgrad.server.admin.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.metrics import ReplicaMetrics
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.returns import ReturnEvaluator
+from fleetgrad.server.admin.rollout_summary import RolloutCensus
 from fleetgrad.server.admin.round_statistics import RoundStatistics, StatisticsSnapshot
 from fleetgrad.server.admin.status import StatusCollector, summarize_workers
 from fleetgrad.server.follower import ArchiveFollower
@@ -68,6 +71,7 @@ class Monitor:
         reader: ArchiveReader,
         log: CommitLog,
         collector: StatusCollector,
+        reports: DeviceReports,
     ) -> None:
         self._config = config
         self._follower = follower
@@ -77,6 +81,9 @@ class Monitor:
         self._evaluator = ReturnEvaluator(config.archive_path)
         self._statistics = RoundStatistics()
         self._statistics_lock = asyncio.Lock()
+        self._reports = reports
+        self._census = RolloutCensus(reports)
+        self._census_lock = asyncio.Lock()
         self._events = EventHistory()
         self._events_lock = asyncio.Lock()
 
@@ -119,10 +126,18 @@ class Monitor:
         async with self._events_lock:
             return await self._reader.run_query(self._events.update_events)
 
+    async def _summarize_rollout(self) -> RolloutSummary:
+        await self._reports.collect_reports()
+        async with self._census_lock:
+            return await self._reader.run_query(self._census.update_summary)
+
     async def collect_dashboard(self, has_quorum: bool) -> Dashboard:
         self._evaluator.request_evaluation(includes_history=True)
-        status, traffic, statistics = await asyncio.gather(
-            self.collect_status(has_quorum), self._collector.collect_traffic(), self._update_statistics()
+        status, traffic, statistics, rollout = await asyncio.gather(
+            self.collect_status(has_quorum),
+            self._collector.collect_traffic(),
+            self._update_statistics(),
+            self._summarize_rollout(),
         )
         state = self._follower.state
         return Dashboard(
@@ -137,6 +152,7 @@ class Monitor:
             labels=statistics.labels,
             traffic=traffic,
             events=await self._update_events(),
+            rollout=rollout,
         )
 
     async def _check_readiness(self) -> tuple[int, bytes]:
@@ -148,20 +164,22 @@ class Monitor:
         head_index = None
         with contextlib.suppress(EtcdError):
             head_index = await self._log.confirm_head()
-        report, workers, leader, statistics, device_counts, commit_unix_time = await asyncio.gather(
+        report, workers, leader, statistics, rollout, commit_unix_time = await asyncio.gather(
             self._collector.fetch_report(self._config.address),
             self._collector.fetch_workers(self._config.address),
             self._collector.fetch_leader_name(),
             self._update_statistics(),
-            self._reader.run_query(count_devices),
+            self._summarize_rollout(),
             self._reader.run_query(get_commit_unix_time),
         )
+        device_counts = await self._reader.run_query(count_devices)
         rollback = next((event for event in await self._update_events() if event.is_automatic), None)
         state, points = self._follower.state, self._evaluator.points
         archive_path = self._config.archive_path
         metrics = ReplicaMetrics(
             state=state,
             statistics=statistics if includes_labels else statistics._replace(labels=[]),
+            rollout=rollout if includes_labels else replace(rollout, labels=[]),
             workers=workers,
             has_quorum=head_index is not None,
             is_leader=head_index is not None and leader == self._config.name,

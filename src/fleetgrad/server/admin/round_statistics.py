@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from fleetgrad.coordinator.diagnosis import RowRefusal, decode_diagnosis
 from fleetgrad.coordinator.entries import Entry, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.protocol.messages import OutcomeCode
@@ -33,6 +34,19 @@ class StatisticsSnapshot(NamedTuple):
     label_outcome_totals: LabelOutcomes
 
 
+def count_common_labels(archive: Archive) -> dict[Label, int]:
+    """Return the device counts of the labels that monitoring reports, without revoked devices."""
+    archive.agents.verify_agents()
+    rows = archive.connection.execute(
+        "SELECT key, value, sum(device_count) AS total "
+        "FROM (SELECT labels_json, count(*) AS device_count FROM agents "
+        "WHERE NOT is_revoked GROUP BY 1), json_each(labels_json) "
+        "GROUP BY key, value HAVING total >= ? ORDER BY total DESC, key, value LIMIT ?",
+        (MIN_DEVICES_PER_LABEL, MAX_REPORTED_LABEL_COUNT),
+    )
+    return {(key, value): total for key, value, total in rows}
+
+
 class RoundStatistics:
     """Not thread-safe: the caller serializes `update_snapshot`."""
 
@@ -53,15 +67,7 @@ class RoundStatistics:
         start_time = time.monotonic()
         if admin_entry_count == self._census_entry_count or start_time < self._next_census_time:
             return
-        archive.agents.verify_agents()
-        rows = archive.connection.execute(
-            "SELECT key, value, sum(device_count) AS total "
-            "FROM (SELECT labels_json, count(*) AS device_count FROM agents "
-            "WHERE NOT is_revoked GROUP BY 1), json_each(labels_json) "
-            "GROUP BY key, value HAVING total >= ? ORDER BY total DESC, key, value LIMIT ?",
-            (MIN_DEVICES_PER_LABEL, MAX_REPORTED_LABEL_COUNT),
-        )
-        self._device_counts = {(key, value): total for key, value, total in rows}
+        self._device_counts = count_common_labels(archive)
         self._census_entry_count = admin_entry_count
         self._next_census_time = start_time + (time.monotonic() - start_time) / _CENSUS_DUTY_CYCLE
 
@@ -71,9 +77,12 @@ class RoundStatistics:
         table = decode_manifest_table(body.manifest)
         outcome_counts: dict[str, int] = {}
         label_outcomes: LabelOutcomes = Counter()
-        # An operator's decision is no sign of an attack.
+        # An operator's decision is no sign of an attack, even after the device's release.
         is_quarantined = np.isin(table["agent_index"], list(archive.list_quarantined()))
         is_quarantined &= table["code"] == OutcomeCode.FILTERED
+        if archive.state.quarantine_index and (diagnosis := decode_diagnosis(body.diagnosis)):
+            for index in np.flatnonzero(table["code"] == OutcomeCode.FILTERED).tolist():
+                is_quarantined[index] |= diagnosis.get_refusal(index) == RowRefusal("quarantine")
         if is_quarantined.any():
             outcome_counts["quarantined"], table = int(is_quarantined.sum()), table[~is_quarantined]
         for code in np.unique(table["code"]).tolist():

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
@@ -12,13 +11,14 @@ from aiohttp import web
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.device_queries import answer_device_query
+from fleetgrad.server.admin.device_queries import count_devices, list_outcomes, query_devices
+from fleetgrad.server.admin.device_reports import DeviceReports
 from fleetgrad.server.admin.key_history import KeyHistory
 from fleetgrad.server.admin.log_queries import answer_log_query
 from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
 from fleetgrad.server.admin.reader import ArchiveReader
 from fleetgrad.server.admin.releases import MIN_RELEASES, check_releases
-from fleetgrad.server.admin.suspects import ReportedFault, list_suspects
+from fleetgrad.server.admin.suspects import list_suspects
 from fleetgrad.server.admin.writes import plan_write
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -44,14 +44,14 @@ class AdminService:
         log: CommitLog,
         monitor: Monitor,
         server_private_key: bytes,
-        collect_faults: Callable[[], Awaitable[dict[int, ReportedFault]]],
+        reports: DeviceReports,
     ) -> None:
         self._follower = follower
         self._reader = reader
         self._log = log
         self._monitor = monitor
         self._server_private_key = server_private_key
-        self._collect_faults = collect_faults
+        self._reports = reports
         self._write_lock = asyncio.Lock()
         self._key_history = KeyHistory()
         self._releases: dict[str, str] = {}
@@ -85,9 +85,18 @@ class AdminService:
         if isinstance(request, api.LogQuery):
             return await self._reader.run_query(answer_log_query, request)
         if isinstance(request, api.DeviceQuery):
-            return await self._reader.run_query(answer_device_query, request)
+            if isinstance(request, api.FindDevices) or not request.after_agent_index:
+                await self._reports.collect_reports()
+            devices = await self._reader.run_query(query_devices, request)
+            return self._reports.add_reports(devices, self._follower.state.config.time_scale)
+        if isinstance(request, api.ListOutcomes):
+            return await self._reader.run_query(list_outcomes, request.name, request.max_count)
         if isinstance(request, api.ListSuspects):
-            return await self._reader.run_query(list_suspects, request, await self._collect_faults())
+            await self._reports.collect_reports()
+            expired_indexes = self._reports.list_expired((await self._reader.run_query(count_devices))[0])
+            return await self._reader.run_query(
+                list_suspects, request, self._reports.list_faults(), expired_indexes
+            )
         if isinstance(request, api.GetServerKey):
             return self._get_server_key(request.includes_private_key)
         if isinstance(request, api.GetStatus):

@@ -41,6 +41,9 @@ class StatusCollector:
         is_local = replica.name == self._config.name
         return self._config.format_local_url(port) if is_local else replica.format_url(port)
 
+    def list_worker_urls(self) -> list[str]:
+        return [self._format_url(r, port) for r in self._config.replicas for port in r.gateway_ports]
+
     async def fetch_workers(self, replica: ReplicaEndpoints) -> list[GatewayStatus | None]:
         urls = [self._format_url(replica, port) + STATUS_PATH for port in replica.gateway_ports]
         return await asyncio.gather(

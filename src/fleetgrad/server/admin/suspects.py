@@ -1,7 +1,7 @@
 """Ranking devices by their recent history. The result only advises: no step depends on it."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -124,9 +124,12 @@ def _find_last_submission_time(archive: Archive, agent_index: int) -> str | None
 
 
 def list_suspects(
-    archive: Archive, query: api.ListSuspects, faults: Mapping[int, ReportedFault]
+    archive: Archive,
+    query: api.ListSuspects,
+    faults: Mapping[int, ReportedFault],
+    expired_indexes: Sequence[int] = (),
 ) -> documents.Suspects:
-    """`faults` has the devices' own reports, by agent index.
+    """`faults` has the devices' own reports, by agent index. `expired_indexes` have not fetched for a lease.
 
     A device that reports a fault, or whose submissions are mostly filtered, has at least `SUSPECT_SCORE`.
     """
@@ -140,6 +143,8 @@ def list_suspects(
     scores[is_evident] = np.maximum(scores[is_evident], SUSPECT_SCORE)
     ranked = _select_highest(scores, is_enrolled & np.isfinite(scores), query.max_count)
     is_silent = is_enrolled & history.is_silent
+    if 0 < 2 * archive.state.active_count < is_enrolled.sum():  # In this fleet, it is normal to be offline.
+        is_silent &= np.isin(np.arange(len(scores)), expired_indexes)
     silent = _select_highest(history.submission_counts, is_silent, query.max_count)
     faulty = list(islice(faults, query.max_count))
     records = archive.agents.find_agents("agent_index", list({*ranked, *silent, *faulty}))

@@ -1,13 +1,20 @@
 """What a gateway worker serves to other replicas on its internal port."""
 
-import msgspec
+from collections.abc import Iterable
 
+import msgspec
+import numpy as np
+
+from fleetgrad.coordinator.sessions import Session
 from fleetgrad.coordinator.slots import SlotSpan
-from fleetgrad.protocol.messages import DeviceFault
 
 CANDIDATES_PATH = "/v1/candidates"
-FAULTS_PATH = "/v1/faults"
+REPORTS_PATH = "/v1/reports"
 STATUS_PATH = "/v1/status"
+REPORT_RECORD = np.dtype(
+    [("agent_index", "<u4"), ("age_seconds", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")]
+)
+"""A device's last fetch. The age is in wall seconds, and release 1.2.3 is 0x010203."""
 
 
 class CandidateQuery(msgspec.Struct, frozen=True):
@@ -16,12 +23,23 @@ class CandidateQuery(msgspec.Struct, frozen=True):
     block_index: int
 
 
-class FaultReport(msgspec.Struct, frozen=True, array_like=True):
-    """A device's last report. A worker lists the faults, and the agent indexes that the request names."""
-
-    agent_index: int
-    fault: DeviceFault
-    age_seconds: float
+def encode_reports(
+    sessions: Iterable[Session], now: float, time_scale: float, max_age_seconds: float
+) -> bytes:
+    """Return a `REPORT_RECORD` for each recent fetch. `now` is in fleet seconds."""
+    min_time = now - max_age_seconds * time_scale
+    records = (
+        (
+            s.agent_index,
+            (now - s.report_time) / time_scale,
+            int.from_bytes(s.report.release),
+            s.report.activity,
+            s.fault,
+        )
+        for s in sessions
+        if s.report_time > min_time
+    )
+    return np.fromiter(records, REPORT_RECORD).tobytes()
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):

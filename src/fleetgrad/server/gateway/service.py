@@ -23,11 +23,11 @@ from fleetgrad.server.gateway.fair_queue import (
 )
 from fleetgrad.server.gateway.peer_api import (
     CANDIDATES_PATH,
-    FAULTS_PATH,
+    REPORTS_PATH,
     STATUS_PATH,
     CandidateQuery,
-    FaultReport,
     GatewayStatus,
+    encode_reports,
 )
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, iterate_in_slices
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
@@ -172,7 +172,7 @@ class GatewayService:
     def list_peer_routes(self) -> list[web.RouteDef]:
         return [
             web.post(CANDIDATES_PATH, self._serve_candidates),
-            web.post(FAULTS_PATH, self._serve_faults),
+            web.get(REPORTS_PATH, self._serve_reports),
             web.get(STATUS_PATH, self._serve_status),
         ]
 
@@ -184,17 +184,10 @@ class GatewayService:
             )
         return create_document_response(self._gateway.list_candidates(query.span, query.block_index))
 
-    async def _serve_faults(self, request: web.Request) -> web.Response:
-        agent_indexes = msgspec.msgpack.decode(await request.read(), type=set[int])
-        now = self._get_fleet_time()
+    async def _serve_reports(self, request: web.Request) -> web.Response:
+        sessions, max_age_seconds = self._gateway.list_sessions(), float(request.query["max_age_seconds"])
         return create_document_response(
-            [
-                FaultReport(
-                    session.agent_index, session.fault, (now - session.report_time) / self._time_scale
-                )
-                for session in self._gateway.list_sessions()
-                if session.fault or session.agent_index in agent_indexes
-            ]
+            encode_reports(sessions, self._get_fleet_time(), self._time_scale, max_age_seconds)
         )
 
     async def _serve_status(self, request: web.Request) -> web.Response:

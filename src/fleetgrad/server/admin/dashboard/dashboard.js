@@ -10,16 +10,21 @@ const SUSPECTS_POLL_MILLISECONDS = 15_000;
 const REQUEST_TIMEOUT_MILLISECONDS = 20_000;
 const MAX_AGE_MILLISECONDS = 8000;
 const AGE_CHECK_MILLISECONDS = 500;
+const FAILURES = {
+  403: { label: "Expired link", notice: "“fleetgrad dashboard” was restarted with a new token. Open the URL that it printed." },
+  503: { label: "Unreachable", notice: "No replica answers. Run “fleetgrad cluster status” for the causes." },
+  other: { label: "Unreachable", notice: "“fleetgrad dashboard” does not answer. Check that it is running." },
+};
 
 let dashboard = null;
 let suspects = null;
-let failure = "";
+let failure = null;
 /** When the request for `dashboard` was sent. A slow response can describe the cluster as it was then. */
 let requestTime = Date.now();
 
 function listStates(isStale) {
   const consequence = dashboard ? ` This page shows the cluster as it was at ${formatTime(requestTime / 1000)}.` : "";
-  if (failure) return [{ label: "Unreachable", color: "red", notice: failure + consequence }];
+  if (failure) return [{ label: failure.label, color: "red", notice: failure.notice + consequence }];
   if (isStale) return [{ label: "Stale", color: "red", notice: `No new data is arriving.${consequence}` }];
   if (!dashboard) return [{ label: "Connecting", color: "muted" }];
   const problems = listProblems(dashboard, suspects);
@@ -38,23 +43,21 @@ function drawStates() {
 
 async function fetchDocument(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
-  return response.ok ? response.json() : null;
+  if (!response.ok) throw new Error(`path=${path} has status=${response.status}`, { cause: response.status });
+  return response.json();
 }
 
 async function pollDashboard() {
   const startTime = Date.now();
   try {
     const latest = await fetchDocument("data");
-    if (latest) {
-      if (dashboard) recordTraffic(latest, dashboard, (startTime - requestTime) / 1000);
-      drawPanels(latest);
-      [dashboard, requestTime] = [latest, startTime];
-      getElement("updated").textContent = `Updated ${formatTime(requestTime / 1000)}`;
-    }
-    failure = latest ? "" : "No replica answers. Run “fleetgrad cluster status” for the causes.";
+    if (dashboard) recordTraffic(latest, dashboard, (startTime - requestTime) / 1000);
+    drawPanels(latest);
+    [dashboard, requestTime, failure] = [latest, startTime, null];
+    getElement("updated").textContent = `Updated ${formatTime(requestTime / 1000)}`;
   } catch (error) {
     console.warn(error);
-    failure = "“fleetgrad dashboard” does not answer. Check that it is running.";
+    failure = FAILURES[error.cause] ?? FAILURES.other;
   }
   setTimeout(pollDashboard, Math.min(startTime - Date.now(), 0) + POLL_MILLISECONDS);
   drawStates();

@@ -48,6 +48,7 @@ export function drawTable(container, headings, rows, placeholder) {
   if (rows.length === 0) return drawPlaceholder(container, placeholder);
   const createRow = (tag, [key, ...cells]) => {
     const row = createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+    headings.forEach((heading, index) => (row.children[index].dataset.heading = heading));
     row.dataset.key = `${tag} ${key}`;
     return row;
   };

@@ -1,9 +1,12 @@
-// What the data says about the cluster's health. The first two limits are those of deploy/alerts/rules.yml.
+// What the data says about the cluster's health. The first five limits are those of deploy/alerts/rules.yml.
 
 import { formatCount, formatDevices, formatDuration, formatPercent, formatTime } from "./format.js";
 
 const MAX_REFUSED_SHARE = 0.1;
 const MAX_COALITION_SHARE = 0.05;
+const MAX_REFUSING_SHARE = 0.2;
+const MAX_LABEL_REFUSING_SHARE = 0.5;
+const MIN_REFUSING_COUNT = 3;
 const MAX_SUSPECT_SHARE = 0.02;
 const CURRENT_ROUND_COUNT = 20;
 /** An honest fleet shows a coalition in a single step now and then. */
@@ -33,10 +36,46 @@ export function findCurrentGain({ status, returns, events, ...dashboard }) {
   return isCurrent ? { version: point.version, gain: point.evaluated_return - dashboard.thermostat_return } : null;
 }
 
+/** Return the suspects that no operator has quarantined. */
+export const listOpenSuspects = ({ agents }) => agents.filter((agent) => agent.is_suspect && !agent.is_quarantined);
+
+export const countActivities = (counts, ...names) => sumValues(names.map((name) => counts[name] ?? 0));
+
+/** Of the online devices that checked the latest version, return those that refused it, if they exceed `maxShare`. */
+function describeRefusingShare({ online_activity_counts: counts }, maxShare) {
+  const refusingCount = countActivities(counts, "older_version", "refusing");
+  const totalCount = refusingCount + countActivities(counts, "latest_version");
+  return refusingCount >= MIN_REFUSING_COUNT && refusingCount > maxShare * totalCount && `${formatCount(refusingCount)} of ${formatCount(totalCount)}`;
+}
+
+export const describeLabelRefusals = (label) => describeRefusingShare(label, MAX_LABEL_REFUSING_SHARE);
+
+function describeRefusals(rollout) {
+  const fleetText = describeRefusingShare(rollout, MAX_REFUSING_SHARE);
+  const labelTexts = rollout.labels.filter(describeLabelRefusals).map((label) => `${describeLabelRefusals(label)} with ${label.key}=${label.value}`);
+  const texts = [fleetText && `${fleetText} in the fleet`, ...labelTexts.slice(0, 3)].filter(Boolean);
+  return texts.length > 0 && `Online devices refuse the latest version after their own check: ${texts.join(", ")}.`;
+}
+
+function describeAbsence({ has_quorum: hasQuorum, active_count: activeCount, ...status }) {
+  if (status.enrolled_count === status.revoked_count) return "No device is enrolled. Run “fleetgrad agents enrol”.";
+  return hasQuorum && activeCount === 0 && "No device has sent a gradient in the last window.";
+}
+
+/** A version that no round created makes every gradient in flight stale, for at most the lag limit. */
+function describeStaleness(dashboard, rounds) {
+  const staleShare = computeShare(rounds, "stale");
+  if (staleShare <= MAX_REFUSED_SHARE) return "";
+  const minTime = rounds[0].unix_time - dashboard.version_lag_limit * dashboard.round_wall_seconds;
+  const event = dashboard.events.find(({ version, unix_time: time }) => version && time >= minTime);
+  const cause = event && ` This is expected for a while after the ${event.action} at ${formatTime(event.unix_time)}.`;
+  return `${formatPercent(staleShare)} of recent submissions were too old to apply.${cause ?? ""}`;
+}
+
 function describeAttack(status, rounds, suspects) {
   const filteredShare = computeShare(rounds, "filtered");
   const suspectCount = suspects?.suspect_count ?? 0;
-  const hasManySuspects = suspectCount > MAX_SUSPECT_SHARE * (status.enrolled_count - status.revoked_count);
+  const hasManySuspects = suspectCount > MAX_SUSPECT_SHARE * status.active_count;
   const steps = rounds.filter((round) => round.version);
   const coalitionShare = sumValues(steps.map((round) => round.coalition_fraction)) / Math.max(steps.length, MIN_STEP_COUNT);
   const sentences = [
@@ -44,29 +83,34 @@ function describeAttack(status, rounds, suspects) {
     coalitionShare > MAX_COALITION_SHARE && `${formatPercent(coalitionShare)} of recent submissions lost their weight as a coalition.`,
   ].filter(Boolean);
   if (hasManySuspects || (suspectCount > 0 && sentences.length > 0)) {
-    sentences.push(`Suspects: ${formatDevices(suspects.agents.filter((agent) => agent.is_suspect), suspectCount)}.`);
+    sentences.push(`Suspects: ${formatDevices(listOpenSuspects(suspects), suspectCount)}.`);
   }
   return sentences.join(" ");
 }
 
 /** Return every problem as {label, color, notice}, the most severe first. `suspects` may be null. */
 export function listProblems(dashboard, suspects) {
-  const { status, round_overdue_seconds: overdueSeconds } = dashboard;
+  const { status, rollout, round_overdue_seconds: overdueSeconds } = dashboard;
   const rounds = dashboard.rounds.slice(-CURRENT_ROUND_COUNT);
-  const staleShare = computeShare(rounds, "stale");
   const isStalled = status.has_quorum && overdueSeconds > 5;
   const failedNames = status.replicas.filter(({ state, detail }) => state !== "serving" || detail).map(({ name }) => name);
   const rollback = dashboard.events.find((event) => event.is_automatic && dashboard.unix_time - event.unix_time < ROLLBACK_NOTICE_SECONDS);
   const evaluation = findCurrentGain(dashboard);
+  const unstoppedCount = rollout?.unstopped_count ?? 0;
+  const isUndeployed = rollout?.device_count > 0 && rollout.shares.every((share) => !share.fraction || !share.acting_count);
   return [
     ["No quorum", "red", !status.has_quorum && "Agents are refused, and this page shows the last state of one replica."],
     ["Stalled", "red", isStalled && `The open round was due ${formatDuration(overdueSeconds)} ago.`],
     ["Automatic rollback", "red", rollback && `At ${formatTime(rollback.unix_time)} the learner restored ${rollback.details}`],
     ["Attack or fault", "red", describeAttack(status, rounds, suspects)],
+    ["Policy refused", "red", rollout && describeRefusals(rollout)],
     ["Paused", "amber", status.pause_reason && `No version is being committed. ${status.pause_reason}`],
     ["Degraded", "amber", status.has_quorum && failedNames.length > 0 && `Not fully serving: ${failedNames.join(", ")}.`],
     ["Below thermostat", "amber", evaluation?.gain < 0 && `Version ${formatCount(evaluation.version)} is worse than the thermostat.`],
-    ["Late gradients", "amber", staleShare > MAX_REFUSED_SHARE && `${formatPercent(staleShare)} of recent submissions were too old to apply.`],
+    ["Late gradients", "amber", describeStaleness(dashboard, rounds)],
+    ["No devices", "amber", describeAbsence(status)],
+    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices” lists them.`],
+    ["Not deployed", "amber", isUndeployed && "No device is in the rollout. The gain below is only simulated."],
   ]
     .filter(([, , notice]) => notice)
     .map(([label, color, notice]) => ({ label, color, notice }));

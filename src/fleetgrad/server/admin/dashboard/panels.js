@@ -3,7 +3,17 @@
 import { drawLineChart, drawStackedBars } from "./charts.js";
 import { createCaptioned, createElement, drawPlaceholder, drawTable, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDate, formatDevices, formatDuration, formatName, formatPercent, formatTime } from "./format.js";
-import { computeFilteredLowerBound, computeShare, countDecided, countOutcome, findCurrentGain, sumValues } from "./health.js";
+import {
+  computeFilteredLowerBound,
+  computeShare,
+  countActivities,
+  countDecided,
+  countOutcome,
+  describeLabelRefusals,
+  findCurrentGain,
+  listOpenSuspects,
+  sumValues,
+} from "./health.js";
 
 const MAX_TRAFFIC_SAMPLES = 150;
 const TRAFFIC_AVERAGE_SAMPLES = 15;
@@ -15,6 +25,15 @@ const OUTCOMES = [
   { name: "superseded", color: "violet" },
   { name: "quarantined", color: "grey" },
 ];
+const ACTIVITY_HEADINGS = {
+  latest_version: "Latest version",
+  older_version: "Older version",
+  refusing: "Refusing",
+  overridden: "Overridden",
+  faulty: "Faulty",
+  off: "Off",
+  unknown: "Unknown",
+};
 const EVENT_MARKERS = {
   rollback: { name: "rollback", color: "red" },
   update: { name: "job update", color: "violet" },
@@ -24,6 +43,7 @@ const EVENT_MARKERS = {
 const trafficSamples = [];
 
 const countOutcomes = (summary, outcomes) => outcomes.map(({ name }) => countOutcome([summary], name));
+const createLabel = ({ key, value }, color) => createElement("span", color, createElement("span", "muted", `${key} `), value);
 const formatAction = ({ action, is_automatic: isAutomatic }) => (isAutomatic ? "automatic " : "") + (EVENT_MARKERS[action]?.name ?? action);
 
 function describeRounds(rounds) {
@@ -38,17 +58,23 @@ function formatAgentTraffic(timeScale) {
   return agentHours > 0 && trafficSamples.at(-1).activeCount > 0 ? `${(byteCount / 1000 / agentHours).toFixed(0)} KB` : "–";
 }
 
+function describeActingDevices({ activity_counts: counts, acting_count: actingCount }) {
+  const suffix = counts.unknown ? `, ${formatCount(counts.unknown)} unknown` : "";
+  return [formatCount(countActivities(counts, "latest_version", "older_version")), `${formatCount(actingCount)} may act${suffix}`];
+}
+
 function drawFigures(dashboard) {
-  const { status, rounds } = dashboard;
+  const { status, rounds, rollout } = dashboard;
   const { version, gain } = findCurrentGain(dashboard) ?? { version: status.version, gain: null };
   const figures = [
     ["Version", formatCount(status.version), `round ${formatCount(status.round_index)} is open`],
     ["Commit age", formatDuration(status.commit_age_seconds), `rounds of ${formatDuration(dashboard.round_wall_seconds)}`],
     [
-      "Gain over thermostat",
+      "Simulated gain",
       gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`,
       `version ${formatCount(version)}${gain === null ? " is not evaluated yet" : ""}`,
     ],
+    ["Acting devices", ...(rollout ? describeActingDevices(rollout) : ["–", "not reported"])],
     ["Active agents", formatCount(status.active_count), `of ${formatCount(status.enrolled_count - status.revoked_count)} enrolled`],
     ["Acceptance", countDecided(rounds) ? formatPercent(computeShare(rounds, "applied")) : "–", describeRounds(rounds)],
     ["Traffic", formatAgentTraffic(dashboard.time_scale), "per active agent-hour"],
@@ -161,6 +187,22 @@ function drawEvents({ events }) {
   drawTable(getElement("events"), ["Change", "Committed"], rows, "No change is reported");
 }
 
+function drawActivities({ rollout }) {
+  const createRow = (key, title, { activity_counts: counts, acting_count: actingCount }) => [
+    key,
+    title,
+    ...[actingCount, ...Object.keys(ACTIVITY_HEADINGS).map((name) => countActivities(counts, name))].map(formatCount),
+  ];
+  const labelRows = (rollout?.labels ?? [])
+    .map((label) => [label, Boolean(describeLabelRefusals(label))])
+    .sort(([, first], [, second]) => second - first)
+    .map(([label, isRefusing]) => createRow(`${label.key}=${label.value}`, createLabel(label, isRefusing ? "red" : ""), label));
+  const rows = rollout?.device_count ? [createRow("", "All devices", rollout), ...labelRows] : [];
+  drawTable(getElement("activities"), ["Group", "May act", ...Object.values(ACTIVITY_HEADINGS)], rows, "No device is reported");
+  const releaseRows = Object.entries(rollout?.release_counts ?? {}).map(([release, count]) => [release, release, formatCount(count)]);
+  drawTable(getElement("releases"), ["Release", "Devices"], releaseRows, "No device is reported");
+}
+
 function drawLabels({ labels, rounds }) {
   const fleetShare = computeShare(rounds, "filtered");
   const rows = labels
@@ -168,7 +210,7 @@ function drawLabels({ labels, rounds }) {
     .sort(([, first], [, second]) => second - first)
     .map(([label, lowerBound]) => [
       `${label.key}=${label.value}`,
-      createElement("span", "", createElement("span", "muted", `${label.key} `), label.value),
+      createLabel(label),
       createElement("span", lowerBound > fleetShare ? "badge red" : "", formatPercent(lowerBound)),
       ...["filtered", "stale"].map((name) => formatPercent(computeShare([label], name))),
       ...[countDecided([label]), label.device_count].map(formatCount),
@@ -187,14 +229,12 @@ export function drawSuspects(suspects) {
   const lines = groups.map(([title, devices, count]) => createElement("p", "", `${title}: ${formatDevices(devices, count)}`));
   updateChildren(getElement("device-faults"), ...lines);
   if (!suspects) return drawPlaceholder(container, "No replica has supplied the list");
-  const rows = suspects.agents
-    .filter((agent) => agent.is_suspect)
-    .map((agent) => [
-      agent.name,
-      createCaptioned(agent.name, (agent.is_quarantined ? "Quarantined. " : "") + agent.evidence),
-      agent.score.toFixed(1),
-      `${formatCount(agent.refused_count)} of ${formatCount(agent.submission_count)}`,
-    ]);
+  const rows = listOpenSuspects(suspects).map((agent) => [
+    agent.name,
+    createCaptioned(agent.name, [agent.evidence, ...Object.entries(agent.labels).map((label) => label.join("="))].join(" · ")),
+    agent.score.toFixed(1),
+    `${formatCount(agent.refused_count)} of ${formatCount(agent.submission_count)}`,
+  ]);
   const headings = [`Device (${rows.length} of ${formatCount(suspects.suspect_count)})`, "Score", "Refused"];
   drawTable(container, headings, rows, "No device has significant evidence against it");
 }
@@ -253,6 +293,6 @@ function drawTraffic() {
 }
 
 export function drawPanels(dashboard) {
-  const panels = [drawFigures, drawReturns, drawReplicas, drawOutcomes, drawVersions, drawEvents, drawLabels, drawRequests, drawTraffic];
+  const panels = [drawFigures, drawReturns, drawReplicas, drawActivities, drawOutcomes, drawVersions, drawEvents, drawLabels, drawRequests, drawTraffic];
   for (const drawPanel of panels) drawPanel(dashboard);
 }

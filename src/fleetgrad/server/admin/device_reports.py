@@ -1,0 +1,134 @@
+"""Each device's newest report, collected from all gateway workers. See journal/device-reports.md.
+
+Reports only inform operators, so they are not in the log. A file keeps those of offline devices across
+restarts, and can be deleted.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+import zlib
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, IntArray
+from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
+from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
+from fleetgrad.server.admin.log_queries import format_time
+from fleetgrad.server.admin.suspects import ReportedFault
+from fleetgrad.server.files import get_staging_path
+from fleetgrad.server.gateway.peer_api import REPORT_RECORD, REPORTS_PATH
+
+COLLECTION_TIMEOUT_SECONDS = 1.0
+_ONLINE_SECONDS = 5400
+"""An online device fetches at least hourly, over a link that may be slow."""
+_COLLECTION_INTERVAL_SECONDS = 30.0
+_ROW = np.dtype([("unix_time", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")])
+_FIRST_ROLLOUT_RELEASE, _FIRST_LEASE_RELEASE = 0x000500, 0x000600
+
+Rows = np.ndarray[tuple[int, ...], np.dtype[np.void]]
+
+logger = logging.getLogger(__name__)
+
+
+def format_release(release: int) -> str | None:
+    if release < _FIRST_ROLLOUT_RELEASE:
+        return UNREPORTED_RELEASE if release else None
+    return ".".join(map(str, release.to_bytes(4)[1:]))
+
+
+class DeviceReports:
+    def __init__(
+        self, path: Path, worker_urls: Sequence[str], fetch_bytes: Callable[[str], Awaitable[bytes | None]]
+    ) -> None:
+        self._path = path
+        self._fetch_bytes = fetch_bytes
+        self._collection_times = dict.fromkeys(worker_urls, -math.inf)
+        self._rows: Rows = np.array([(time.time(), 0, 0, 0)], _ROW)
+        """By agent index. Row 0 has the time at which the collection began."""
+        with contextlib.suppress(OSError, zlib.error):
+            self._rows = np.frombuffer(zlib.decompress(path.read_bytes()), _ROW).copy()
+
+    def add_records(self, data: bytes, unix_time: float) -> None:
+        records = np.frombuffer(data, REPORT_RECORD)
+        self._rows = self._extend_rows(int(records["agent_index"].max(initial=0)) + 1)
+        known_ages = unix_time - self._rows["unix_time"][records["agent_index"]]
+        records = records[(records["age_seconds"] < known_ages) | (known_ages < 0)]  # the clock may go back
+        self._rows["unix_time"][records["agent_index"]] = unix_time - records["age_seconds"]
+        for name in ("release", "activity", "fault"):
+            self._rows[name][records["agent_index"]] = records[name]
+
+    def _extend_rows(self, row_count: int) -> Rows:
+        missing_count = row_count - len(self._rows)
+        return np.append(self._rows, np.zeros(missing_count, _ROW)) if missing_count > 0 else self._rows
+
+    async def _collect_from_worker(self, url: str) -> None:
+        """A worker that does not answer is asked for the same period again."""
+        start_time = time.monotonic()
+        max_age_seconds = start_time - self._collection_times[url] + 2 * COLLECTION_TIMEOUT_SECONDS
+        data = await self._fetch_bytes(f"{url}{REPORTS_PATH}?max_age_seconds={max_age_seconds:.3f}")
+        if data is not None:
+            self._collection_times[url] = start_time
+            self.add_records(data, time.time())
+
+    async def collect_reports(self) -> None:
+        await asyncio.gather(*map(self._collect_from_worker, self._collection_times))
+
+    def save_rows(self) -> None:
+        """Without a sync, which would delay etcd's. zlib's checksum reveals a file that a crash damaged."""
+        staging_path = get_staging_path(self._path)
+        try:
+            staging_path.write_bytes(zlib.compress(self._rows.tobytes(), 1))
+            staging_path.replace(self._path)
+        except OSError as error:
+            logger.warning("cannot save the devices' reports: %s", error)
+
+    async def follow_reports(self) -> None:
+        while True:
+            await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+            await self.collect_reports()
+            await asyncio.to_thread(self.save_rows)
+
+    def read_rows(self, agent_indexes: IntArray, time_scale: float) -> tuple[Rows, BoolArray]:
+        """Return each device's report, and whether it is online. A device is off after its lease."""
+        rows = self._extend_rows(int(agent_indexes.max(initial=0)) + 1)[agent_indexes]
+        ages = time.time() - rows["unix_time"]
+        rows["activity"][(ages > LEASE_SECONDS) & (rows["release"] >= _FIRST_LEASE_RELEASE)] = (
+            DeviceActivity.OFF
+        )
+        return rows, ages * time_scale < _ONLINE_SECONDS
+
+    def add_reports(self, devices: list[DeviceRecord], time_scale: float) -> list[DeviceRecord]:
+        rows, is_online = self.read_rows(np.array([d.agent_index for d in devices], np.int64), time_scale)
+        return [
+            msgspec.structs.replace(
+                device,
+                release=format_release(release),
+                activity=DeviceActivity(activity).name.lower(),
+                last_fetch_time=format_time(unix_time),
+                is_online=is_device_online,
+            )
+            if unix_time
+            else device
+            for device, (unix_time, release, activity, _), is_device_online in zip(
+                devices, rows.tolist(), is_online.tolist(), strict=True
+            )
+        ]
+
+    def list_faults(self) -> dict[int, ReportedFault]:
+        """Return, by agent index, the devices whose newest report is a fault."""
+        return {
+            index: ReportedFault(DeviceFault(row["fault"]).name.lower(), float(row["unix_time"]))
+            for index in np.flatnonzero(self._rows["fault"]).tolist()
+            for row in [self._rows[index]]
+        }
+
+    def list_expired(self, enrolled_count: int) -> list[int]:
+        """Return the agent indexes without a fetch for longer than a lease."""
+        times = self._extend_rows(enrolled_count + 1)["unix_time"][: enrolled_count + 1]
+        return list(np.flatnonzero(np.where(times, times, times[0]) < time.time() - LEASE_SECONDS).tolist())

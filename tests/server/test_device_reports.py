@@ -1,0 +1,46 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
+from fleetgrad.server.admin.device_reports import DeviceReports
+from fleetgrad.server.admin.documents import DeviceRecord
+from fleetgrad.server.gateway.peer_api import REPORT_RECORD
+
+LATEST, REFUSING = DeviceActivity.LATEST_VERSION, DeviceActivity.REFUSING
+RECORDS = {
+    "a": [(1, 10, 0x600, REFUSING, DeviceFault.NONE), (2, 7200, 0x600, LATEST, DeviceFault.STUCK_SENSOR)],
+    "b": [(1, 20, 0x600, LATEST, DeviceFault.OTHER), (3, LEASE_SECONDS + 1, 0x600, LATEST, DeviceFault.NONE)],
+}
+
+
+def list_activities(reports):
+    devices = reports.add_reports([DeviceRecord("", index, False, {}, "") for index in range(1, 5)], 1.0)
+    return [(device.activity, device.is_online) for device in devices]
+
+
+@pytest.fixture
+def reports(tmp_path):
+    async def fetch_bytes(url):
+        return np.array(RECORDS[url[0]], REPORT_RECORD).tobytes() if url[0] in RECORDS else None
+
+    reports = DeviceReports(tmp_path / "reports", ["a", "b", "unreachable"], fetch_bytes)
+    asyncio.run(reports.collect_reports())
+    reports.save_rows()
+    return reports
+
+
+def test_newest_report_counts_and_outlasts_a_restart(reports, tmp_path):
+    for copy in (reports, DeviceReports(tmp_path / "reports", [], None)):
+        expected = [("refusing", True), ("latest_version", False), ("off", False), ("unknown", False)]
+        assert list_activities(copy) == expected
+        assert {index: fault.reason for index, fault in copy.list_faults().items()} == {2: "stuck_sensor"}
+        assert copy.list_expired(4) == [3]
+
+
+@pytest.mark.parametrize("size", [0, 20])
+def test_truncated_file_counts_as_absent(reports, tmp_path, size):
+    path = tmp_path / "reports"
+    path.write_bytes(path.read_bytes()[:size])
+    assert list_activities(DeviceReports(path, [], None)) == [("unknown", False)] * 4
