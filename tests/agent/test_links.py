@@ -75,10 +75,8 @@ def test_share_recovers_after_the_delay_changes(first_delay, second_delay):
 
 @pytest.mark.parametrize("delay_seconds", [0.5, 600])
 @pytest.mark.parametrize("rebinding_seconds", [0, 100, 2 * HOUR])
-@pytest.mark.parametrize(("rotation_versions", "max_bytes_per_hour"), [(120, 50_000), (30, 65_000)])
-def test_changing_addresses_keep_the_share_of_slots(
-    rebinding_seconds, delay_seconds, rotation_versions, max_bytes_per_hour
-):
+@pytest.mark.parametrize("rotation_versions", [120, 30])
+def test_changing_addresses_keep_the_share_of_slots(rebinding_seconds, delay_seconds, rotation_versions):
     """With `rebinding_seconds` 0, every request has a new source address."""
     world = World(rotation_versions=rotation_versions)
     world.change_blocks(5)
@@ -89,7 +87,9 @@ def test_changing_addresses_keep_the_share_of_slots(
     world.run_for(2.5 * HOUR)
     start_time = world.now
     assert measure_slot_shares(world, [controller], 4)[0] > (0.8 if delay_seconds == 600 else 0.95)
-    assert controller.sum_bytes(start_time) < 4 * max_bytes_per_hour
+    # A round trip that outlasts both the address and a rotation needs a chain of padded fetches.
+    needs_chain = 2 * delay_seconds > max(rebinding_seconds, 30 * rotation_versions)
+    assert controller.sum_bytes(start_time) < 4 * (61_000 if needs_chain else 50_000)
 
 
 def test_expired_cookie_is_renewed(monkeypatch):
