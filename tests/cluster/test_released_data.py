@@ -4,6 +4,8 @@ Each fixture is a stopped cluster on three loopback addresses, with etcd's files
 private keys are 32 bytes of 1 and of 2, a revocation, a rollback, a changed setting and a pause.
 `expected.json` holds that release's answers. Never regenerate it; add another for a later release.
 The job of 47e2900 names initial weights, weather, a tariff and events by paths relative to the fixture.
+That of 0607e47 was updated. Its fixture also has a rollout, a quarantined fourth device, an export, and the
+provisioning file and state directory of a third device, whose controller ran for five days.
 """
 
 import contextlib
@@ -19,10 +21,19 @@ import msgspec
 import pytest
 from typer.testing import CliRunner
 
+from examples.controller.run_controller import SimulatedBuilding, run_hour
+from fleetgrad.agent.building import BuildingController
+from fleetgrad.agent.controller import Agent
+from fleetgrad.agent.identity import read_identity
+from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.agent.store import FileStore
+from fleetgrad.bench.controllers.fleet import AgentLog
 from fleetgrad.cli import rollout
+from fleetgrad.config.weights_file import read_parameters
 from fleetgrad.coordinator.entries import hash_entry
 from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.policy.basis import BlockBasis, compute_parameter_digest
+from fleetgrad.protocol.messages import NO_SETTINGS_DIGEST, Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage import archive_schema
@@ -34,7 +45,7 @@ from tests.server.harness import WireDevice, run_command
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 
 
-@pytest.fixture(params=["6982be0", "47e2900"])
+@pytest.fixture(params=["6982be0", "47e2900", "0607e47"])
 def commit(request):
     return request.param
 
@@ -92,9 +103,37 @@ def test_backup_is_restored(tmp_path, expected):
     assert_archive_is_whole(tmp_path / "restored/replica-2/data/archive/archive.sqlite", expected, True)
 
 
+@pytest.mark.parametrize("commit", ["0607e47"])
+def test_export_and_agent_state_hold_the_committed_policy(tmp_path, expected):
+    identity = read_identity(tmp_path / "device-2.json")
+    basis = BlockBasis(identity.spec)
+    policy = Agent(identity, 0, store=FileStore(tmp_path / "device-2")).get_policy(0)
+    assert policy.coefficients.digest.hex() == expected["policy_digests"][-1]
+    exported = read_parameters(identity.spec, tmp_path / "policy.safetensors")
+    for parameters in (exported, basis.reconstruct(policy.coefficients)):
+        assert compute_parameter_digest(parameters) == expected["export_checksum"]
+
+
+def assert_controller_continues(directory, expected):
+    """Its stored days alone give it a model, and the cluster applies the next sequence number."""
+    identity, building, log = read_identity(directory / "device-2.json"), SimulatedBuilding(), AgentLog()
+    basis, state_directory = BlockBasis(identity.spec), directory / "device-2"
+    controller = BuildingController(
+        basis, building.nameplate, state_directory, min_setpoint=20, max_setpoint=29
+    )
+    building.start_day(5)
+    with AgentRuntime(
+        identity, state_directory, basis, controller, listener=log, compute_seconds=0.1
+    ) as runtime:
+        run_hour(building, controller, runtime.policy, 0)
+        wait_until(lambda: any(item[1].sequence >= expected["next_sequence"] for item in log.list_applied()))
+        assert runtime.policy.may_act
+    assert "conflict" not in log.count_outcomes()
+
+
 @pytest.mark.cluster
 @pytest.mark.usefixtures("fixture_addresses")
-def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expected):
+def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expected, commit):
     directory = tmp_path / "cluster"
     with LocalCluster(directory):
         admin = AdminClient(directory)
@@ -108,14 +147,23 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         assert device.wait_for_reply(admin.replicas[0]).may_act
         assert device.wait_for_outcome(device.create_submission(version)).code == OutcomeCode.CONFLICT
         *_, submission = (device.create_submission(version) for _ in expected["outcomes"])
-        outcome = device.wait_for_outcome(submission)
+        settings = device.wait_for_reply(
+            admin.replicas[0], fetch=Fetch(0), settings_digest=NO_SETTINGS_DIGEST
+        ).settings
+        outcome = device.wait_for_outcome(
+            submission, settings_digest=settings.digest if commit == "0607e47" else None
+        )
         assert (outcome.code, outcome.value) == (OutcomeCode.APPLIED, version + 1)
         assert run_command(directory, "backup", "create", tmp_path / "backup")["version"] == version + 1
         assert run_command(directory, "versions", "verify")["is_valid"]
         result = CliRunner().invoke(
             rollout.application, ["report", "meters.csv", "--directory", str(directory)]
         )
-        assert "firmware acts even in the control group" in result.output
+        assert ("firmware acts even in the control group" in result.output) == (commit != "0607e47")
+        if commit == "0607e47":
+            assert admin.read_job().inputs.digests == expected["input_digests"]
+            assert run_command(directory, "rollout", "devices") == expected["acting_devices"]
+            assert_controller_continues(tmp_path, expected)
     assert list(directory.glob("*/data/damaged-archive-*")) == []
     assert_archive_is_whole(tmp_path / "backup" / "archive.sqlite", expected, read_only=True)
 

@@ -139,12 +139,12 @@ class WireDevice:
         query = Query(submission.sequence, submission.compute_digest())
         return self.wait_for_reply(replica, queries=(query,)).outcomes[0]
 
-    def wait_for_outcome(self, submission, replicas=None):
+    def wait_for_outcome(self, submission, replicas=None, **fields):
         """Send the submission to all `replicas` until one reports a terminal outcome."""
 
         def send_submission():
             for replica in replicas or self.replicas:
-                reply = self.send_request(replica, submission=submission)
+                reply = self.send_request(replica, submission=submission, **fields)
                 if isinstance(reply, Reply) and reply.outcomes[0].code.is_terminal:
                     return reply.outcomes[0]
             return None
