@@ -83,29 +83,40 @@ class CongestionPrice(ThresholdCharge):
         self._prices[:, day_indexes] = np.maximum(self._prices[:, day_indexes] + 0.5 * excess, 0)
 
 
-def train_policy(design_class, weights, seed):
-    overrides = [f"environment.reward.{name}={value}" for name, value in weights.items()]
-    scenario = load_scenario(SCENARIO_PATH, SMALL_POLICY + overrides)
-    task, rng = create_task(scenario.environment), np.random.default_rng(seed)
-    basis, design = create_basis(scenario.policy, task), design_class(task)
+def ascend_returns(basis, start_episodes, rng):
     parameters, mean, mean_square = basis.initial_parameters, 0, 0
-    training_days = np.setdiff1d(np.arange(365), task.list_common_days())
     for step in range(STEP_COUNT):
-        day_indexes = rng.choice(training_days, DAYS_PER_STEP, replace=False)
-        members, seeds = rng.integers(2**31, size=(2, DAYS_PER_STEP * BUILDINGS_PER_DAY))
-        episodes = BuildingEpisodes(
-            task.create_problem("fleet", members, seeds, day_indexes.repeat(BUILDINGS_PER_DAY))
-        )
-        design.change_reward(episodes.problem, day_indexes)
-        trajectories = run_episodes(basis.spec, parameters, episodes, task.horizon, rng)
-        design.observe_episodes(episodes, day_indexes)
+        episodes = start_episodes(step)
+        trajectories = run_episodes(basis.spec, parameters, episodes, 24, rng)
         terms = next(iterate_pathwise_terms(basis.spec, [parameters], trajectories, episodes))
         deltas = [delta * terms.weights[0, :, None].astype(np.float32) for delta in terms.deltas[0]]
         gradient = sum_sample_gradients(basis.spec, trajectories.list_active_activations()[:-1], deltas)
         mean, mean_square = 0.9 * mean + 0.1 * gradient, 0.99 * mean_square + 0.01 * gradient**2
         rate = 0.008 * min(1, (step + 1) / 30) * (1 - step / STEP_COUNT)
         parameters = parameters + rate * mean / (np.sqrt(mean_square) + 1e-8)
-    return basis.spec, parameters
+    return parameters
+
+
+def train_policy(design_class, weights, seed):
+    overrides = [f"environment.reward.{name}={value}" for name, value in weights.items()]
+    scenario = load_scenario(SCENARIO_PATH, SMALL_POLICY + overrides)
+    task, rng = create_task(scenario.environment), np.random.default_rng(seed)
+    basis, design = create_basis(scenario.policy, task), design_class(task)
+    training_days, started = np.setdiff1d(np.arange(365), task.list_common_days()), []
+
+    def start_episodes(step):
+        if started:
+            design.observe_episodes(*started.pop())
+        day_indexes = rng.choice(training_days, DAYS_PER_STEP, replace=False)
+        members, seeds = rng.integers(2**31, size=(2, DAYS_PER_STEP * BUILDINGS_PER_DAY))
+        episodes = BuildingEpisodes(
+            task.create_problem("fleet", members, seeds, day_indexes.repeat(BUILDINGS_PER_DAY))
+        )
+        design.change_reward(episodes.problem, day_indexes)
+        started.append((episodes, day_indexes))
+        return episodes
+
+    return basis.spec, ascend_returns(basis, start_episodes, rng)
 
 
 def measure_changes(run):

@@ -18,7 +18,8 @@ from fleetgrad.policy.heads import create_head
 from fleetgrad.policy.network import compute_activations, split_layers
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.reports.buildings import ControllerTrace, EventProfile, compare_records, compute_event_profile
-from fleetgrad.reports.fleet_load import Controller, LoadProfile, simulate_fleet_load
+from fleetgrad.reports.fleet_load import Controller, FleetLoad, LoadProfile, simulate_fleet_load
+from fleetgrad.reports.matched_thermostat import compare_in_heat_wave, list_season_rows, match_thermostat
 from fleetgrad.reports.statistics import Comparison, compare_controllers
 
 MIN_EPISODE_COUNT = 10
@@ -41,6 +42,8 @@ class PolicyReport:
     """By season, then by controller."""
     exploration_metrics: dict[str, Comparison] = field(default_factory=dict)
     """Of `policy` in a building that applies the exploration noise, as it does under `Actor`."""
+    matched_metrics: dict[str, dict[str, Comparison]] = field(default_factory=dict)
+    """For `all` days, each season and a `heat_wave`. Here `thermostat` has the policy's discomfort."""
 
 
 def _compare_groups(task: Task, indexes: IntArray, returns: dict[str, FloatArray]) -> dict[str, Comparison]:
@@ -87,7 +90,14 @@ def _evaluate_buildings(
         "thermostat": records["thermostat"],
     }
     building_count = np.clip(len(indexes) // _EPISODES_PER_FLEET_BUILDING, *_FLEET_BUILDING_COUNT_RANGE)
-    fleet_load = simulate_fleet_load(task, controllers, int(building_count))
+    run_matched = match_thermostat(problem, records["policy"])
+    fleet_load = simulate_fleet_load(task, controllers | {"matched": run_matched}, int(building_count))
+    matched_records = {
+        "policy": records["policy"],
+        "thermostat": ControllerTrace(problem, run_matched(problem)),
+    }
+    matched_power = {"policy": fleet_load.power["policy"], "thermostat": fleet_load.power.pop("matched")}
+    matched_load = FleetLoad(matched_power, fleet_load.is_heating)
     profiles = {name: compute_event_profile(problem, record) for name, record in records.items()}
     report = PolicyReport(
         compare_records(problem, records) | fleet_load.compare_peaks(),
@@ -95,15 +105,21 @@ def _evaluate_buildings(
         profiles if problem.days.events.is_active.any() else {},
         exploration_metrics=compare_records(problem, exploring_records),
     )
-    for season, is_heating in (("cooling", False), ("heating", True)):
-        rows = np.broadcast_to((problem.days.load_signs < 0) == is_heating, len(indexes))
-        season_load = fleet_load.select_days(fleet_load.is_heating == is_heating)
+    report.matched_metrics["all"] = compare_records(problem, matched_records) | matched_load.compare_peaks()
+    for season, rows in zip(("cooling", "heating"), list_season_rows(problem), strict=True):
+        is_in_season = fleet_load.is_heating == (season == "heating")
+        season_load = fleet_load.select_days(is_in_season)
         if has_days := len(season_load.is_heating) > 0:
             report.fleet_load_profiles[season] = season_load.compute_profiles()
         if has_days and 0 < rows.sum() < len(rows):
             report.metrics_by_season[season] = (
                 compare_records(problem, records, rows) | season_load.compare_peaks()
             )
+            peaks = matched_load.select_days(is_in_season).compare_peaks()
+            report.matched_metrics[season] = compare_records(problem, matched_records, rows) | peaks
+    report.matched_metrics["heat_wave"] = compare_in_heat_wave(
+        task, controllers["policy"], int(building_count)
+    )
     return report
 
 
@@ -158,6 +174,9 @@ def format_report(report: PolicyReport) -> dict[str, list[dict[str, str]]]:
     tables = {"Per episode; change is policy minus thermostat": _format_comparisons("metric", report.metrics)}
     for season, metrics in report.metrics_by_season.items():
         tables[f"On {season} days"] = _format_comparisons("metric", _select_main_metrics(metrics))
+    for season, metrics in report.matched_metrics.items():
+        title = f"Against a thermostat with the same discomfort, on {season.replace('_', ' ')} days"
+        tables[title] = _format_comparisons("metric", _select_main_metrics(metrics))
     if report.exploration_metrics:
         metrics = _select_main_metrics(report.exploration_metrics)
         tables["If the policy explores in the building"] = _format_comparisons("metric", metrics)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.problem import ControlProblem, Transition
@@ -62,13 +62,17 @@ def continue_problem(problem: ControlProblem, previous_day: list[Transition]) ->
 
 
 def simulate_fleet_load(
-    task: BuildingTask, controllers: dict[str, Controller], building_count: int
+    task: BuildingTask,
+    controllers: dict[str, Controller],
+    building_count: int,
+    day_indexes: IntArray | None = None,
+    temperature_shift: float = 0.0,
 ) -> FleetLoad:
     """Run held-out buildings on each common day.
 
     Each controller first runs the day before, so that the load that it defers past midnight is counted.
     """
-    day_indexes = task.list_common_days()
+    day_indexes = task.list_common_days() if day_indexes is None else day_indexes
     all_members, all_days = (
         np.arange(building_count).repeat(len(day_indexes)),
         np.tile(day_indexes, building_count),
@@ -78,7 +82,7 @@ def simulate_fleet_load(
     for start in range(0, len(all_days), _MAX_BATCH_ROW_COUNT):
         rows = slice(start, start + _MAX_BATCH_ROW_COUNT)
         previous, problem = (
-            task.create_problem("evaluation", all_members[rows], days, days)
+            task.create_problem("evaluation", all_members[rows], days, days, temperature_shift)
             for days in (all_days[rows] - 1, all_days[rows])
         )
         load_signs[rows] = problem.days.load_signs

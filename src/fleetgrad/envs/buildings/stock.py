@@ -40,7 +40,7 @@ _NAMEPLATE_STREAM = 10
 
 class BuildingStock:
     extra_ranges: ClassVar[Ranges] = {}
-    """Uniform ranges that a subclass adds or replaces."""
+    """Ranges that a subclass replaces, or adds as uniform ones."""
 
     def __init__(self, range_overrides: Ranges, nameplates: Nameplate | None, has_heating: bool) -> None:
         self.ranges = override_ranges(

@@ -150,6 +150,7 @@ class BuildingTask:
         member_indexes: IntArray,
         episode_seeds: IntArray,
         day_indexes: IntArray | None = None,
+        temperature_shift: float = 0.0,
     ) -> ControlProblem:
         """Rows with equal `day_indexes` share their weather and events. By default each row draws its own."""
         mismatch, diversity = self._get_model_error(population)
@@ -163,6 +164,7 @@ class BuildingTask:
                 day_indexes = self.calendar.draw_day_indexes(population, episode_keys)
             weather, prices, events = self.calendar.select_days(day_indexes)
         weather = weather or days.draw_weather(day_keys, mismatch, diversity)
+        weather = weather._replace(temperature=weather.temperature + temperature_shift)
         events = events or days.draw_events(weather, day_keys, diversity, self.has_heating)
         stock = self._stock if population == "simulator" else None
         if stock:

@@ -15,7 +15,13 @@ from fleetgrad.estimation.building_model.population import (
 )
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
-_EQUIPMENT_RANGES: Ranges = {
+_HOME_RANGES: Ranges = {
+    "envelope_capacitance": (20, 160),
+    "envelope_conductance": (0.3, 3),
+    "solar_aperture": (0.006, 0.06),
+    "occupied_gain": (2, 12),
+    "sizing_factor": (0.85, 2),
+    "heating_capacity_ratio": (0.85, 1.7),
     "preferred_temperature": (20, 25),  # °C
     "backup_temperature_difference": (20, 70),  # K that the second stage can maintain alone
     "heat_pump_probability": (0.4, 0.8),
@@ -33,7 +39,7 @@ _EQUIPMENT_STREAM = 15
 
 
 class HomeStock(BuildingStock):
-    extra_ranges = _EQUIPMENT_RANGES
+    extra_ranges = _HOME_RANGES
 
     def _equip_buildings(self, nameplate: Nameplate, values: dict[str, FloatArray], keys: Keys) -> Nameplate:
         names = ("heat_pump", "furnace", "resistance", "cooling")
