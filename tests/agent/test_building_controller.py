@@ -68,8 +68,10 @@ class Site:
         return self.controller.provide_gradient(SimpleNamespace(policy=policy))
 
 
-def test_default_reward_is_the_default_job_reward():
-    assert Reward()._asdict() == msgspec.structs.asdict(RewardConfig())
+def test_reward_has_the_fields_of_the_job_reward():
+    assert list(Reward()._asdict().items()) == list(
+        msgspec.structs.asdict(RewardConfig(peak_charge=0)).items()
+    )
 
 
 def test_observations_from_the_log_are_those_of_the_task():

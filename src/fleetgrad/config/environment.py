@@ -25,12 +25,8 @@ class RewardConfig(Section, frozen=True):
     """Currency units per kWh used during a demand-response event, on top of the tariff."""
     discomfort_weight: Weight = 0.15
     """Currency units per squared kelvin outside the comfort band, per occupied hour and 150 m² of floor."""
-    peak_charge: Weight = 0.0
-    """Scales the convex charge on each building's power that keeps the fleet's peak down.
-
-    It is off by default, so that returns stay comparable with the benchmark. Set it for a real fleet, as
-    scenarios/year.toml does; journal/fleet-peak.md has its gain and its cost.
-    """
+    peak_charge: Weight = 12.0
+    """Scales the convex charge on each building's power that keeps the fleet's peak down."""
     discomfort_limit: Weight | None = None
     """K·h outside the comfort band that one building may have in a day."""
 

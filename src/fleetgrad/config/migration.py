@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
+from fleetgrad.config.environment import BUILDINGS
 from fleetgrad.config.scenario import JobConfig
 
 
@@ -29,5 +30,10 @@ def migrate_job(table: dict[str, Any]) -> JobConfig:
     table = table | {"learning": learning}
     if has_distorted_default_simulator(table):
         table["environment"] = table["environment"] | {"simulator": {}}
+    environment = table.get("environment", {})
+    reward = {"peak_charge": 0.0} | environment.get("reward", {})  # the default up to release 0.5.0
+    table["environment"] = environment | {
+        "reward": reward if environment.get("name", BUILDINGS) == BUILDINGS else {}
+    }
     known_table = _drop_unknown_keys(table, inspect.type_info(JobConfig))
     return msgspec.convert(known_table, JobConfig)

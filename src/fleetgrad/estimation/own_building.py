@@ -27,7 +27,7 @@ _OTHER_SEASON_SHARE = 0.25
 
 
 class Reward(NamedTuple):
-    """The fields and defaults of `config.environment.RewardConfig`."""
+    """The fields of `config.environment.RewardConfig`. The defaults are for a cluster that sends none."""
 
     cost_weight: float = 1.0
     event_charge: float = 0.75
