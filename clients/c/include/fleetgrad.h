@@ -267,6 +267,22 @@ bool fg_update_lease(fg_lease *lease, bool has_fetch, const fg_reply *reply, int
 /* Returns for how long the device may still act. */
 uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 
+/* Check of the measured returns, as docs/controller.md describes. Start with a zeroed structure. */
+
+typedef struct {
+    uint32_t episode_count, remaining_count;
+    double mean, variance, cumulative_drop, policy_advantage;
+} fg_return_check;
+
+/* Returns false if the next episode must run the fallback. */
+bool fg_allows_policy(const fg_return_check *check);
+
+/* Call it after each episode in which the policy acted whenever fg_allows_policy was true. */
+void fg_record_episode(fg_return_check *check, double episode_return);
+
+/* Call it after each episode in which the device had no policy or no permission to act. */
+void fg_record_reference(fg_return_check *check, double episode_return);
+
 /* Download of an update */
 
 typedef struct {

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
@@ -14,6 +15,7 @@ from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import SampleArray
 from fleetgrad.policy.network import sample_actions, select_actions
+from fleetgrad.protocol.messages import DeviceActivity
 
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
@@ -31,7 +33,7 @@ class Actor:
     A gradient needs a batch of episodes under one policy, so for `episode_count` episodes the actor explores
     under the policy that was installed when the first began. It uses the latest policy without exploration if
     `episode_count` is 0, and while a gradient of that policy waits for a slot, as on an offline controller.
-    A rollback discards the batch at the next step.
+    A rollback discards the batch at the next step. A `ReturnCheck` can reserve episodes for the fallback.
     """
 
     def __init__(self, basis: BlockBasis, episode_count: int, discount: float | None = None) -> None:
@@ -49,7 +51,10 @@ class Actor:
         self._parameters = basis.initial_parameters
         self._batch: list[list[_Step]] = []
         """The episodes so far, including the current one. Empty while the actor does not explore."""
-        self._is_episode_start = True
+        self._check = ReturnCheck()
+        self._rewards: list[float] = []
+        self._activities: set[DeviceActivity] = set()
+        """These two are of the current episode."""
 
     def select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
         """Return None if no policy may act or a value is not finite. The episode is then left out."""
@@ -59,10 +64,13 @@ class Actor:
             )
         if policy is not None and not policy.may_act:
             policy = None
-        is_episode_start, self._is_episode_start = self._is_episode_start, False
+        is_episode_start = not self._rewards
+        self._rewards.append(math.nan)
         if policy is None or (self._policy and self._policy.version < policy.min_valid_version):
             self._batch = []
-        if policy is None:
+        if policy is None or not self._check.allows_policy:
+            self._set_activity(DeviceActivity.REFUSING if policy else DeviceActivity.OFF)
+            self._batch = []
             return None
         if not self._batch:
             self._load_policy(policy)
@@ -80,15 +88,22 @@ class Actor:
             else:
                 actions = select_actions(self._spec, self._parameters, observations)
         is_valid = np.isfinite(observations).all() and np.isfinite(actions).all()
+        self._set_activity(DeviceActivity.LATEST_VERSION if is_valid else DeviceActivity.FAULTY)
         return np.asarray(actions[0]) if is_valid else None
 
     def record_reward(self, reward: float) -> None:
-        """Give the reward of the last action. An episode with a missing reward is left out."""
+        """Give the reward of the last step, even of a fallback. An episode with a missing one is left out."""
+        if self._rewards:
+            self._rewards[-1] = reward
         if self._batch:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
-        self._is_episode_start = True
+        if self._activities == {DeviceActivity.OFF}:
+            self._check.record_reference(sum(self._rewards))
+        elif self._activities in ({DeviceActivity.LATEST_VERSION}, {DeviceActivity.REFUSING}):
+            self._check.record_episode(sum(self._rewards))
+        self._rewards, self._activities = [], set()
         if self._policy is None or len(self._batch) < self._episode_count:
             return
         episodes, self._batch = list(filter(_is_finite, self._batch)), []
@@ -96,6 +111,10 @@ class Actor:
             spec, trajectories = self._spec, _pad_episodes(episodes)
             values = compute_full_gradient(spec, self._parameters, trajectories, discount=self._discount)
             self.source.put_gradient(Gradient(self._policy, values))
+
+    def _set_activity(self, activity: DeviceActivity) -> None:
+        self.source.activity = activity
+        self._activities.add(activity)
 
     def _load_policy(self, policy: Policy) -> None:
         if self._policy is None or self._policy.version != policy.version:

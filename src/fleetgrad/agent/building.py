@@ -16,6 +16,7 @@ from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.agent.thermostat import OVERRIDE_RANGE
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_inputs import (
+    PLAN_RANGES,
     DayPlan,
     Readings,
     convert_number,
@@ -43,7 +44,7 @@ from fleetgrad.estimation.version_check import (
 )
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
-from fleetgrad.protocol.messages import DeviceFault
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 
 __all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints", "Switch"]
 
@@ -111,6 +112,8 @@ class BuildingController:
         self._rules = SetpointRules(self._nameplate, min_setpoint, max_setpoint, own_setpoints)
         self._records = DayLog(state_directory, self._nameplate)
         self._best_policy = self._records.read_best_policy(basis.spec)
+        self._checked_inputs: object = None
+        self._check_result: tuple[Choice, Policy | None] = Choice.OWN_THERMOSTAT, None
         self._fitted_day: DayRecord | None = None
         self._model_fault = DeviceFault.NONE
         self.fault = DeviceFault.NONE
@@ -119,6 +122,7 @@ class BuildingController:
         """The current model. It is replaced, never changed, because the agent's thread reads it."""
         self.acting_version: int | None = None
         """The version that chose the last action, if any did."""
+        self.activity = DeviceActivity.UNKNOWN
 
     def choose_setpoint(
         self,
@@ -177,6 +181,7 @@ class BuildingController:
             today.is_policy[hour] = self.acting_version is not None if is_free else math.nan
             self._records.save_day(today)
         self._set_fault([*faults, self._records.fault][0])
+        self.activity = self._describe_activity(policy, is_free)
         return setpoints
 
     def provide_gradient(self, request: GradientRequest) -> Gradient | None:
@@ -254,7 +259,10 @@ class BuildingController:
             return None
         choice, acting_policy = Choice.OWN_THERMOSTAT, None
         if policy and policy.may_act:
-            choice, acting_policy = self._check_version(policy, today)
+            plan = [getattr(today, name).tolist() for name in PLAN_RANGES]
+            if (inputs := (policy, today.sequence, today.is_heating, plan)) != self._checked_inputs:
+                self._check_result, self._checked_inputs = self._check_version(policy, today), inputs
+            choice, acting_policy = self._check_result
         is_heating = bool(today.is_heating)
         if choice == Choice.OWN_THERMOSTAT:
             if self._schedule is None:
@@ -270,6 +278,17 @@ class BuildingController:
         else:
             setpoints = self._rules.convert_action(BAND_EDGE_ACTION, is_heating, "fallback")
         return self._rules.limit_recovery(setpoints, today.start_temperatures[hour])
+
+    def _describe_activity(self, policy: Policy | None, is_free: bool) -> DeviceActivity:
+        if not isinstance(policy, Policy) or not policy.may_act:
+            return DeviceActivity.OFF
+        if not is_free:
+            return DeviceActivity.OVERRIDDEN
+        if self.acting_version is None:
+            is_refusal = self.fault in (DeviceFault.NONE, DeviceFault.UNDERPERFORMING)
+            return DeviceActivity.REFUSING if is_refusal else DeviceActivity.FAULTY
+        is_latest = self.acting_version == policy.version
+        return DeviceActivity.LATEST_VERSION if is_latest else DeviceActivity.OLDER_VERSION
 
     def _set_fault(self, fault: DeviceFault) -> None:
         if fault and fault != self.fault:

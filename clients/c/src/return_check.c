@@ -1,0 +1,46 @@
+#include <math.h>
+
+#include "fleetgrad.h"
+
+enum { MIN_EPISODE_COUNT = 8, AVERAGED_EPISODE_COUNT = 32, TRIAL_EPISODE_COUNT = 8, REFUSAL_EPISODE_COUNT = 32 };
+
+/* Of Page's cumulative sum, in standard deviations of the returns. */
+#define DRIFT_ALLOWANCE 3.0
+#define MAX_DROP 5.0
+#define TRIAL_THRESHOLD 4.0
+
+bool fg_allows_policy(const fg_return_check *check) {
+    uint32_t count = check->remaining_count;
+    return count == 0 || (count < TRIAL_EPISODE_COUNT && count % 2 == 1);
+}
+
+void fg_record_reference(fg_return_check *check, double episode_return) {
+    if (!isfinite(episode_return)) return;
+    if (check->episode_count < AVERAGED_EPISODE_COUNT) check->episode_count++;
+    double weight = 1.0 / check->episode_count, error = episode_return - check->mean;
+    check->mean += weight * error;
+    check->variance = (1 - weight) * (check->variance + weight * error * error);
+}
+
+void fg_record_episode(fg_return_check *check, double episode_return) {
+    if (check->remaining_count > 0) { /* A trial with a missing return ends without a refusal. */
+        check->policy_advantage += fg_allows_policy(check) ? episode_return : -episode_return;
+        if (--check->remaining_count == TRIAL_EPISODE_COUNT) check->policy_advantage = 0;
+        if (check->remaining_count > 0) return;
+        if (check->policy_advantage < 0) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
+        check->policy_advantage = 0;
+        check->episode_count = 0;
+        return;
+    }
+    if (check->episode_count >= MIN_EPISODE_COUNT && isfinite(episode_return)) {
+        double drop = (check->mean - episode_return) / (sqrt(check->variance) + 1e-12);
+        check->cumulative_drop = check->cumulative_drop + (drop < MAX_DROP ? drop : MAX_DROP) - DRIFT_ALLOWANCE;
+    }
+    if (check->cumulative_drop > TRIAL_THRESHOLD) {
+        check->cumulative_drop = 0;
+        check->remaining_count = TRIAL_EPISODE_COUNT;
+    } else if (check->cumulative_drop <= 0) {
+        check->cumulative_drop = 0;
+        fg_record_reference(check, episode_return);
+    }
+}

@@ -1,0 +1,56 @@
+"""The check of a device without a model: it compares the measured returns of the policy and the fallback.
+
+clients/c/src/return_check.c makes the same decisions.
+"""
+
+import math
+
+_MIN_EPISODE_COUNT, _AVERAGED_EPISODE_COUNT = 8, 32
+_DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
+"""Of Page's cumulative sum, in standard deviations of the returns. A trial needs three bad episodes."""
+_TRIAL_EPISODE_COUNT, _REFUSAL_EPISODE_COUNT = 8, 32
+
+
+class ReturnCheck:
+    """After a lasting drop of the returns, episodes alternate between the fallback and the policy.
+
+    If the fallback wins this trial, it runs alone until the next one. So a cold week alone causes no refusal.
+    """
+
+    def __init__(self) -> None:
+        self._episode_count = self._remaining_count = 0
+        """The second counts down the episodes of a refusal and then those of the trial that follows it."""
+        self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
+
+    @property
+    def allows_policy(self) -> bool:
+        count = self._remaining_count
+        return count == 0 or (count < _TRIAL_EPISODE_COUNT and count % 2 == 1)
+
+    def record_episode(self, episode_return: float) -> None:
+        """Call it after each episode in which the policy acted whenever `allows_policy` was true."""
+        if self._remaining_count:  # a trial with a missing return ends without a refusal
+            self._policy_advantage += episode_return if self.allows_policy else -episode_return
+            self._remaining_count -= 1
+            if self._remaining_count == _TRIAL_EPISODE_COUNT:
+                self._policy_advantage = 0.0
+            elif self._remaining_count == 0:
+                if self._policy_advantage < 0:
+                    self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
+                self._policy_advantage, self._episode_count = 0.0, 0
+            return
+        if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
+            drop = (self._mean - episode_return) / (math.sqrt(self._variance) + 1e-12)
+            self._cumulative_drop = max(self._cumulative_drop + min(drop, _MAX_DROP) - _DRIFT_ALLOWANCE, 0.0)
+        if self._cumulative_drop > _TRIAL_THRESHOLD:
+            self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
+        elif self._cumulative_drop == 0:
+            self.record_reference(episode_return)
+
+    def record_reference(self, episode_return: float) -> None:
+        """Call it after each episode in which the device had no policy or no permission to act."""
+        if math.isfinite(episode_return):
+            self._episode_count = min(self._episode_count + 1, _AVERAGED_EPISODE_COUNT)
+            weight, error = 1 / self._episode_count, episode_return - self._mean
+            self._mean += weight * error
+            self._variance = (1 - weight) * (self._variance + weight * error * error)

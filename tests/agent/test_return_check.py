@@ -1,0 +1,44 @@
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fleetgrad.agent.actor import Actor
+from fleetgrad.protocol.messages import DeviceActivity
+from tests.agent.test_actor import BASIS, OBSERVATION, create_policy
+
+POLICY = create_policy(1)
+
+
+def run_episodes(actor, returns, policy=POLICY):
+    """`returns` has each episode's (fallback, policy) return. Return 1 where the policy acted."""
+    decisions = []
+    for alternatives in returns:
+        decisions.append(int(actor.select_action(policy, OBSERVATION) is not None))
+        actor.record_reward(alternatives[decisions[-1]])
+        actor.end_episode()
+    return decisions
+
+
+def create_returns(fallback_return, policy_return, episode_count):
+    return np.add.outer(np.sin(np.arange(episode_count)), [fallback_return, policy_return])
+
+
+@pytest.mark.parametrize("may_act_at_first", [True, False])
+def test_actor_refuses_a_harmful_policy_until_a_trial_shows_its_repair(may_act_at_first):
+    actor = Actor(BASIS, 4)
+    run_episodes(actor, create_returns(-10, -7, 20), replace(POLICY, may_act=may_act_at_first))
+    assert actor.source.activity == (
+        DeviceActivity.LATEST_VERSION if may_act_at_first else DeviceActivity.OFF
+    )
+    assert run_episodes(actor, create_returns(-10, -30, 43)) == [1] * 3 + [0, 1] * 4 + [0] * 32
+    assert actor.source.activity == DeviceActivity.REFUSING
+    assert run_episodes(actor, create_returns(-10, -7, 12)) == [0, 1] * 4 + [1] * 4
+
+
+@pytest.mark.parametrize("fallback_return", [-40, math.nan])
+def test_lower_returns_cause_only_a_trial_unless_the_fallback_is_better(fallback_return):
+    actor = Actor(BASIS, 0)
+    assert run_episodes(actor, create_returns(-10, -7, 20)) == [1] * 20
+    assert run_episodes(actor, create_returns(fallback_return, -30, 40)) == [1] * 3 + [0, 1] * 4 + [1] * 29

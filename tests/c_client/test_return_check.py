@@ -1,0 +1,18 @@
+import subprocess
+
+import numpy as np
+
+from fleetgrad.agent.actor import Actor
+from tests.agent.test_actor import BASIS
+from tests.agent.test_return_check import run_episodes
+
+
+def test_decisions_are_those_of_the_python_agent(sanitized_directory):
+    rng = np.random.default_rng(0)
+    returns = rng.normal(size=(3000, 2)) + rng.normal(0, 10, (100, 2)).repeat(30, axis=0)
+    returns[::97] = np.nan
+    text = " ".join(map(repr, returns.ravel().tolist()))
+    output = subprocess.check_output([sanitized_directory / "replay_returns"], input=text, text=True)
+    expected = run_episodes(Actor(BASIS, 0), returns)
+    assert "0" * 32 + "01" in "".join(map(str, expected))
+    assert list(map(int, output.split())) == expected
