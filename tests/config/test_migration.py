@@ -3,7 +3,7 @@ from datetime import date
 import pytest
 
 from fleetgrad.config import migration
-from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
+from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig, RewardConfig
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.config.scenario import JobConfig, load_scenario
 from fleetgrad.errors import InputError
@@ -14,7 +14,8 @@ def test_removed_settings_are_dropped_and_the_others_keep_their_value():
     table = {"environment": {"calendar": calendar}, "learning": {"removed": True, "discount": 0.5}}
     expected_calendar = CalendarConfig("UTC", date(2026, 7, 1), date(2026, 7, 10))
     assert migration.migrate_job(table) == JobConfig(
-        environment=EnvironmentConfig(calendar=expected_calendar), learning=LearningConfig(discount=0.5)
+        environment=EnvironmentConfig(calendar=expected_calendar, reward=RewardConfig(peak_charge=0)),
+        learning=LearningConfig(discount=0.5),
     )
 
 

@@ -34,7 +34,9 @@ def stack_field(transitions, name):
 
 
 def test_benchmark_returns_are_those_of_release_0_4():
-    returns = create_task(EnvironmentConfig()).compute_baseline_returns(INDEXES, INDEXES)
+    returns = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0))).compute_baseline_returns(
+        INDEXES, INDEXES
+    )
     assert [values.mean() for values in returns.values()] == pytest.approx(
         [-4.232702182925219, -2.7692041808513603], rel=1e-12
     )

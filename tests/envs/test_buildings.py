@@ -13,7 +13,7 @@ from fleetgrad.estimation.building_model.observations import Observer
 from fleetgrad.estimation.building_model.population import BUILDING_TYPES
 from fleetgrad.estimation.building_model.problem import ControlProblem
 
-TASK = create_task(EnvironmentConfig())
+TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
 INDEXES = np.arange(400)
 
 

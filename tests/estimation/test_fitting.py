@@ -2,7 +2,7 @@ from dataclasses import fields, replace
 
 import numpy as np
 
-from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.envs.buildings.simulated_logs import simulate_log
 from fleetgrad.envs.factory import create_task
 from fleetgrad.estimation.building_model.baselines import TUNED_SCHEDULE, plan_tuned_precooling
@@ -11,7 +11,7 @@ from fleetgrad.estimation.building_model.problem import ControlProblem
 from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.hashing import derive_member_keys
 
-TASK = create_task(EnvironmentConfig())
+TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
 MEMBERS = np.arange(100)
 PROBLEM = TASK.create_problem("fleet", MEMBERS, MEMBERS)
 NAMEPLATE = PROBLEM.buildings.nameplate

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.envs.factory import create_task
@@ -15,7 +15,7 @@ from fleetgrad.simulation.attacks.faults import StuckSensor
 from fleetgrad.simulation.attacks.registry import ATTACKS, create_attacks
 from fleetgrad.simulation.plugins import apply_task_wrapper
 
-TASK = create_task(EnvironmentConfig())
+TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
 BASIS = create_basis(PolicyConfig(hidden_sizes=(16, 16), block_count=32), TASK)
 PARAMETERS = BASIS.initial_parameters + np.random.default_rng(0).normal(
     0, 0.03, BASIS.spec.parameter_count

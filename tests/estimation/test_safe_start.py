@@ -46,9 +46,13 @@ def download_initial_policy(directory, *overrides):
     return sync.spec, BlockBasis(sync.spec).reconstruct(sync.installed.coefficients), len(parts)
 
 
-def test_default_version_0_is_near_the_schedule_and_fits_one_datagram(tmp_path):
-    spec, parameters, part_count = download_initial_policy(tmp_path)
-    assert evaluate_returns(spec, parameters, TASK, INDEXES, INDEXES).mean() > -3.0
+@pytest.mark.parametrize(("peak_charge", "min_return"), [(0, -3.0), (12, -3.5)])
+def test_default_version_0_is_near_the_schedule_and_fits_one_datagram(tmp_path, peak_charge, min_return):
+    """The tuned schedules have -2.77 and -3.23, and the thermostat -4.23."""
+    override = f"environment.reward.peak_charge={peak_charge}"
+    spec, parameters, part_count = download_initial_policy(tmp_path, override)
+    task = create_task(load_scenario(None, [override]).environment)
+    assert evaluate_returns(spec, parameters, task, INDEXES, INDEXES).mean() > min_return
     assert part_count == 1
 
 

@@ -3,14 +3,14 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.synthetic.valve import ValveTask
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks.registry import create_attacks
 
-TASK = create_task(EnvironmentConfig())
+TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
 MEMBERS = np.arange(200)
 
 

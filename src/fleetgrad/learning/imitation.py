@@ -22,7 +22,6 @@ from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.baselines import (
     Schedule,
     plan_schedule_actions,
-    plan_tuned_precooling,
 )
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
@@ -59,14 +58,16 @@ def create_initial_coefficients(config: PolicyConfig, basis: BlockBasis, task: T
         return Coefficients(basis.spec.block_size)
     with threadpool_limits(1):  # rounding, and so the result, would depend on the number of threads
         if isinstance(task, BuildingTask):
-            return _fit_examples(basis, partial(_record_schedule, task, load_schedule(config)))
+            return _fit_examples(
+                basis, partial(_record_schedule, task, load_schedule(config) or task.default_schedule)
+            )
         return _fit_examples(basis, partial(_record_controller, task, import_object(name)))
 
 
-def load_schedule(config: PolicyConfig) -> Schedule:
-    """Return the operator's schedule, which is also the controllers' fallback."""
+def load_schedule(config: PolicyConfig) -> Schedule | None:
+    """Return the operator's schedule, if the job names one."""
     if config.initial_schedule in ("", "none"):
-        return plan_tuned_precooling
+        return None
     return cast(Schedule, import_object(config.initial_schedule))
 
 

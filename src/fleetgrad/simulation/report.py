@@ -86,11 +86,7 @@ class RunRecorder:
         self._evaluations: list[tuple[float, int, Future[FloatArray]]] = []
         self._device_checks = None
         if isinstance(task, BuildingTask):
-            has_schedule = scenario.policy.initial_schedule not in ("", "none")
-            schedule, evaluation = (
-                load_schedule(scenario.policy) if has_schedule else None,
-                scenario.evaluation,
-            )
+            schedule, evaluation = load_schedule(scenario.policy), scenario.evaluation
             self._device_checks = DeviceChecks(
                 task, spec, schedule, evaluation.episode_count, evaluation.checked_building_count
             )

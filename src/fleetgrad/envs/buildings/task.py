@@ -76,6 +76,12 @@ class BuildingTask:
                 f"; on a heating day, heating setpoint = preferred temperature - {SETPOINT_RANGE} K * action"
             )
 
+    @property
+    def default_schedule(self) -> baselines.Schedule:
+        """Version 0 imitates it, unless the job names another."""
+        is_gradual = self._config.reward.peak_charge and not self.has_heating
+        return baselines.plan_gradual_precooling if is_gradual else baselines.plan_tuned_precooling
+
     def _create_stock(self) -> BuildingStock:
         nameplates = self.nameplates
         if nameplates and nameplates.needs_home_model:

@@ -6,6 +6,7 @@ from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.homes.plant import PlantProblem
 from fleetgrad.envs.homes.population import EQUIPMENT_TYPES, Homes, draw_homes
 from fleetgrad.envs.homes.stock import HomeStock
+from fleetgrad.estimation.building_model.baselines import Schedule, plan_home_precooling
 from fleetgrad.estimation.building_model.days import Days
 from fleetgrad.estimation.building_model.home_problem import HomeProblem
 from fleetgrad.estimation.building_model.observations import HOME_OBSERVATION_SCHEMA
@@ -17,6 +18,10 @@ from fleetgrad.estimation.hashing import Keys
 class HomeTask(BuildingTask):
     _type_names = tuple(EQUIPMENT_TYPES)
     _heating_schema = HOME_OBSERVATION_SCHEMA
+
+    @property
+    def default_schedule(self) -> Schedule:
+        return plan_home_precooling
 
     def _create_stock(self) -> BuildingStock:
         nameplates = self.nameplates and complete_home_nameplate(self.nameplates)

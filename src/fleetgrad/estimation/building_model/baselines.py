@@ -37,12 +37,21 @@ class PrecoolingSchedule(NamedTuple):
 TUNED_SCHEDULE = PrecoolingSchedule(
     0.35625, -0.4125, 0.4125, 0.3125, 0.46875, 0.6875, -0.2, -0.41875, 0.25, 1, 8, 1
 )
-"""The result of `tune_precooling` on the default fleet."""
+"""The result of `tune_precooling` on scenarios/murrow.toml, which has no peak charge."""
+TUNED_GRADUAL_SCHEDULE = PrecoolingSchedule(
+    0.275, 0.13125, 0.4125, 0.53125, 0.46875, 0.675, 0.175, 0.1375, 0.1875, 13, 12, 3, 5
+)
+"""The same with the default reward."""
 TUNED_ALL_YEAR_SCHEDULES = (
     PrecoolingSchedule(0.39375, 0.25, 0.4125, 0.31875, 0.45625, 0.8, 0.275, 0.1875, 0.2125, 13, 10, 3, 4),
     PrecoolingSchedule(0.4, 0.4, 0.45, 0.48125, 0.4625, 0.71875, 0.1875, 0.4, 0.325, 2, 6, 2, 6),
 )
 """Its results on the cooling days and on the heating days of scenarios/year.toml."""
+TUNED_HOME_SCHEDULES = (
+    PrecoolingSchedule(0.27, 0.19, 0.39, 0.125, 0.44, 0.625, 0.29, 0.2, 0.27, 3, 12, 5, 10),
+    PrecoolingSchedule(0.34, 0.32, 0.42, 0.44, 0.39, 0.5, 0.23, 0.24, 0.225, 3, 6, 9, 16),
+)
+"""The same for the training days of scenarios/homes.toml."""
 _GRADUAL_SCHEDULE = PrecoolingSchedule(0.4, 0.1, 0.4, 0.4, 0.45, 0.65, 0.1, 0.1, 0.3, 2, 8, 2, 8)
 """Where tuning starts under a peak charge. The default start ends in a worse local optimum there."""
 
@@ -107,6 +116,16 @@ def plan_tuned_precooling(days: Days) -> FloatArray:
     return plan_seasonal_actions(
         days, [TUNED_SCHEDULE] if days.is_heating is None else TUNED_ALL_YEAR_SCHEDULES
     )
+
+
+def plan_gradual_precooling(days: Days) -> FloatArray:
+    """The default `Schedule` of a fleet that only cools and has a peak charge."""
+    return plan_seasonal_actions(days, [TUNED_GRADUAL_SCHEDULE])
+
+
+def plan_home_precooling(days: Days) -> FloatArray:
+    """The default `Schedule` of homes."""
+    return plan_seasonal_actions(days, TUNED_HOME_SCHEDULES)
 
 
 def plan_schedule_actions(schedule: Schedule, days: Days) -> FloatArray:
