@@ -74,7 +74,7 @@ def test_thermostat_tracks_the_setpoint_unless_capacity_limits_it():
 
 
 def test_cooling_in_the_last_hour_is_credited_but_never_profitable():
-    task = create_task(EnvironmentConfig(reward=RewardConfig(discomfort_weight=0)))
+    task = create_task(EnvironmentConfig(reward=RewardConfig(discomfort_weight=0, peak_charge=0)))
     problem = task.create_problem("fleet", INDEXES, INDEXES)
     idle, cooled = (problem.advance_hour(23, problem.initial_state, np.full(400, a)) for a in (1.0, -1.0))
     loss = idle.reward - cooled.reward

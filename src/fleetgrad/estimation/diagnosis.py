@@ -37,8 +37,8 @@ _MAX_RELATIVE_LOAD_ERROR = 0.75
 _IDLE_LOAD_RATIO = 0.1
 _SATURATED_LOAD_RATIOS = np.array([[0.7], [0.2]])
 """Of cooling and heating. Equipment may be at its limit above these: a heat pump's falls in the cold."""
-_CALL_MARGIN, _MIN_CALL_COUNT = 0.5, 6
-"""A thermostat calls for its equipment within this many K of a setpoint. A day needs this many such hours."""
+_CALL_MARGIN, _MIN_CALL_LOAD_RATIO, _MIN_CALL_COUNT = 0.5, 0.2, 6
+"""Equipment must run on a day with this many hours near a setpoint, in K, and with such a predicted load."""
 
 
 class Diagnosis(NamedTuple):
@@ -67,7 +67,9 @@ def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int
     outputs = np.array([loads, -loads])
 
     should_vary = np.ptp(predicted, axis=1) > _MIN_VARYING_RANGE * _STDS
-    should_vary[1] &= loads.any() or (deficits > -_CALL_MARGIN).sum() >= _MIN_CALL_COUNT
+    if not loads.any():  # idle equipment is suspect only while the thermostat calls for it
+        is_calling = (deficits > -_CALL_MARGIN).any(axis=0)
+        should_vary[1] = (is_calling & (np.abs(predicted[1]) > _MIN_CALL_LOAD_RATIO)).sum() >= _MIN_CALL_COUNT
     is_constant = np.ptp(measured, axis=1) < _MAX_CONSTANT_RANGE * _STDS
     for index, fault in enumerate((DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)):
         if is_constant[index] and (should_vary[index] or previous_fault == fault):
