@@ -220,6 +220,9 @@ class Shard(AgentListener):
     def record_policy(self, name: str, policy: Policy, now: float) -> None:
         self._listener.record_policy(name, policy, now)
 
+    def record_permission(self, name: str, may_act: bool, now: float) -> None:
+        self._listener.record_permission(name, may_act, now)
+
     def record_outcome(self, name: str, submission: Submission, outcome: Outcome, now: float) -> None:
         self._listener.record_outcome(name, submission, outcome, now)
         member = self._members[int(name.removeprefix(SIMULATED_NAME_PREFIX))]
