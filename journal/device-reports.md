@@ -21,6 +21,14 @@ Reports are unverified and change with every override, so they stay out of the l
 fleet that is offline at every restart, so each admin process pulls the new reports every 30 s into a table of 14 bytes per device, and saves it without a sync.
 The table replaced the separate collection of faults.
 
+| One run on a shared core | 20,000 devices | 1,000,000 devices |
+|---|---|---|
+| A worker encodes the last 30 s of reports, with at most 250,000 sessions | 2 ms | 29 ms |
+| Reading labels and assignments after an enrolment or a rollout change | 0.3 s | 16 s |
+| Counting otherwise | 18 ms | 0.3 s |
+
+The first version made a scrape wait for those 16 s. A scrape now gets the previous counts after 1 s.
+
 The refusal alert counts online devices only. Over all devices, a version that every online device refuses would at first show as 15%.
 
 ## Silent devices

@@ -265,5 +265,5 @@ class Dashboard(msgspec.Struct, frozen=True):
     events: list[TrainingEvent] = []
     """Newest first."""
     rollout: RolloutSummary | None = None
-    """None from a replica of an earlier release."""
+    """None until the first census ends, and from a replica of an earlier release."""
     unix_time: float = msgspec.field(default_factory=time.time)

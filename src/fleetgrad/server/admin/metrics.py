@@ -48,7 +48,7 @@ def _iterate_activity_samples(counts: DeviceCounts, *label_values: str) -> Sampl
 class ReplicaMetrics(Collector):
     state: State
     statistics: StatisticsSnapshot
-    rollout: RolloutSummary
+    rollout: RolloutSummary | None
     workers: list[GatewayStatus | None]
     has_quorum: bool
     is_leader: bool
@@ -70,7 +70,8 @@ class ReplicaMetrics(Collector):
         yield from self._collect_gateway()
         yield from self._collect_training()
         yield from self._collect_outcomes()
-        yield from self._collect_rollout()
+        if self.rollout:
+            yield from self._collect_rollout(self.rollout)
 
     def _collect_replica(self) -> Iterator[Metric]:
         is_ready = all(worker and not worker.refusal_reason for worker in self.workers)
@@ -139,8 +140,7 @@ class ReplicaMetrics(Collector):
             "thermostat_return", "The thermostat on the same episodes.", self.thermostat_return
         )
 
-    def _collect_rollout(self) -> Iterator[Metric]:
-        rollout = self.rollout
+    def _collect_rollout(self, rollout: RolloutSummary) -> Iterator[Metric]:
         yield _create_gauge("rollout_agents", "Devices that may act on the policy.", rollout.acting_count)
         yield _create_gauge(
             "unstopped_agents", "Devices that act outside the rollout.", rollout.unstopped_count

@@ -34,6 +34,7 @@ from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 _CACHE_SECONDS = 0.5
 """The public endpoints need no credentials, so their callers must not decide how often work is done."""
+_CENSUS_TIMEOUT_SECONDS = 1.0
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
@@ -83,7 +84,8 @@ class Monitor:
         self._statistics_lock = asyncio.Lock()
         self._reports = reports
         self._census = RolloutCensus(reports)
-        self._census_lock = asyncio.Lock()
+        self._census_task: asyncio.Task[None] | None = None
+        self._rollout: RolloutSummary | None = None
         self._events = EventHistory()
         self._events_lock = asyncio.Lock()
 
@@ -126,10 +128,18 @@ class Monitor:
         async with self._events_lock:
             return await self._reader.run_query(self._events.update_events)
 
-    async def _summarize_rollout(self) -> RolloutSummary:
+    async def _update_census(self) -> None:
         await self._reports.collect_reports()
-        async with self._census_lock:
-            return await self._reader.run_query(self._census.update_summary)
+        self._rollout = await self._reader.run_query(self._census.update_summary)
+
+    async def _summarize_rollout(self) -> RolloutSummary | None:
+        """Return the previous summary, if any, while a large fleet's census would make a scrape time out."""
+        if self._census_task is None or self._census_task.done():
+            self._census_task = asyncio.create_task(self._update_census())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_CENSUS_TIMEOUT_SECONDS):
+                await asyncio.shield(self._census_task)
+        return self._rollout
 
     async def collect_dashboard(self, has_quorum: bool) -> Dashboard:
         self._evaluator.request_evaluation(includes_history=True)
@@ -179,7 +189,7 @@ class Monitor:
         metrics = ReplicaMetrics(
             state=state,
             statistics=statistics if includes_labels else statistics._replace(labels=[]),
-            rollout=rollout if includes_labels else replace(rollout, labels=[]),
+            rollout=rollout if includes_labels or not rollout else replace(rollout, labels=[]),
             workers=workers,
             has_quorum=head_index is not None,
             is_leader=head_index is not None and leader == self._config.name,
