@@ -113,7 +113,7 @@ def test_any_input_gives_safe_setpoints(schedule, arguments):
         assert create_controller(directory)._records.fault == DeviceFault.NONE
 
 
-@seeded
+@settings(seeded, max_examples=60)
 @given(st.data())
 def test_any_stored_state_gives_safe_setpoints(data):
     with tempfile.TemporaryDirectory() as directory:

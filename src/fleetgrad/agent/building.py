@@ -68,7 +68,10 @@ def _convert_nameplate(nameplate: Nameplate, observation_size: int) -> Nameplate
         if field.default is MISSING or (has_heating and value is not None):
             may_be_zero = has_heating and name.endswith(("_capacity", "_price"))
             values = arrays[name] = np.array(value, np.float64, ndmin=1)
-            if values.shape != (1,) or not (0 < values[0] < math.inf or (may_be_zero and values[0] == 0)):
+            if name == "lockout_temperature":
+                if math.isnan(convert_number(value, -100, 15)):
+                    raise InputError(f"nameplate.{name}={value}; expected one number from -100 to 15 °C")
+            elif values.shape != (1,) or not (0 < values[0] < math.inf or (may_be_zero and values[0] == 0)):
                 suffix = ", or 0 without that equipment" * may_be_zero
                 raise InputError(f"nameplate.{name}={value}; expected one positive number{suffix}")
     if has_heating and not arrays.keys() & {"heating_capacity", "furnace_capacity"}:
@@ -142,6 +145,7 @@ class BuildingController:
             switch: The position of the thermostat's heat/cool/off switch.
         """
         faults: list[DeviceFault] = []
+        policy = policy if isinstance(policy, Policy) and policy.may_act else None
         readings, override = convert_readings(readings), convert_number(occupant_setpoint, *OVERRIDE_RANGE)
         if not isinstance(switch, str) or switch not in get_args(Switch):
             switch = "auto"
@@ -172,6 +176,9 @@ class BuildingController:
             setpoints = self._rules.convert_override(override, is_heating, switch)
         elif setpoints is None:
             setpoints = self._rules.get_own_setpoints(is_heating)
+        if policy and today and is_free:
+            previous_setpoint = self._records.get_previous_heating_setpoint(hour)
+            setpoints = self._rules.limit_recovery(setpoints, readings.indoor_temperature, previous_setpoint)
         setpoints = self._rules.apply_interlock(setpoints, is_heating, readings.indoor_temperature)
         if today:
             today.setpoints[hour] = setpoints.cooling if switch in ("auto", "cool") else _DISABLED_SETPOINT
@@ -258,7 +265,7 @@ class BuildingController:
         if not today.has_plan:
             return None
         choice, acting_policy = Choice.OWN_THERMOSTAT, None
-        if policy and policy.may_act:
+        if policy:
             plan = [getattr(today, name).tolist() for name in PLAN_RANGES]
             if (inputs := (policy, today.sequence, today.is_heating, plan)) != self._checked_inputs:
                 self._check_result, self._checked_inputs = self._check_version(policy, today), inputs
@@ -277,10 +284,10 @@ class BuildingController:
             self.acting_version = acting_policy.version
         else:
             setpoints = self._rules.convert_action(BAND_EDGE_ACTION, is_heating, "fallback")
-        return self._rules.limit_recovery(setpoints, today.start_temperatures[hour])
+        return setpoints
 
     def _describe_activity(self, policy: Policy | None, is_free: bool) -> DeviceActivity:
-        if not isinstance(policy, Policy) or not policy.may_act:
+        if policy is None:
             return DeviceActivity.OFF
         if not is_free:
             return DeviceActivity.OVERRIDDEN

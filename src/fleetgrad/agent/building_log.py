@@ -79,13 +79,21 @@ class DayLog:
             return
         today.start_temperatures[hour] = readings.indoor_temperature
         today.measured_outdoor_temperatures[hour] = readings.outdoor_temperature
-        record = today if hour else self._records[-2:][0]
-        if record.latest_time == HOUR_COUNT * today.ordinal + hour - 1 and math.isfinite(
-            record.setpoints[hour - 1]
-        ):
+        if record := self._find_previous_hour(hour):
             record.finish_hour(self._nameplate, hour - 1, readings)
             if record is not today:
                 self.save_day(record)
+
+    def _find_previous_hour(self, hour: int) -> DayRecord | None:
+        """Return the record of the hour before `hour` of the latest day, if that hour was logged."""
+        today = self._records[-1]
+        record = today if hour else self._records[-2:][0]
+        is_adjacent = hour > 0 or record.ordinal == today.ordinal - 1
+        return record if is_adjacent and math.isfinite(record.setpoints[hour - 1]) else None
+
+    def get_previous_heating_setpoint(self, hour: int) -> float:
+        record = self._find_previous_hour(hour)
+        return float(record.heating_setpoints[hour - 1]) if record else math.nan
 
     def save_day(self, record: DayRecord) -> None:
         self._write_document(_get_file_name(record.sequence), record.to_document())

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from fleetgrad.agent.thermostat import Origin
+from fleetgrad.agent.thermostat import OVERRIDE_RANGE, Origin
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import Days
@@ -78,12 +78,15 @@ class SetpointRules:
             origin if limited_action == action else "comfort_limit",
         )
 
-    def limit_recovery(self, setpoints: Setpoints, indoor_temperature: float) -> Setpoints:
+    def limit_recovery(
+        self, setpoints: Setpoints, indoor_temperature: float, previous_setpoint: float
+    ) -> Setpoints:
         """Return `setpoints` with a heating setpoint that does not start a home's resistance heater."""
         if not self._nameplate.is_home:
             return setpoints
-        previous = self._previous.heating if self._previous else self._preferred - COMFORT_HALF_WIDTH
-        values = np.array([[setpoints.heating], [previous], [indoor_temperature]])
+        if not previous_setpoint >= OVERRIDE_RANGE[0]:  # the hour before is unknown, or had no heating
+            previous_setpoint = self._preferred - COMFORT_HALF_WIDTH * (setpoints.origin != "fallback")
+        values = np.array([[setpoints.heating], [previous_setpoint], [indoor_temperature]])
         return setpoints._replace(
             heating=max(limit_recovery(self._nameplate, *values).item(), self._min_setpoint)
         )

@@ -22,6 +22,7 @@ _RANGES = {
     "furnace_capacity": (0, 2000, "kW"),
     "fuel_price": (0, 1e6, "currency units per kWh"),
     "backup_droop": (0.1, 10, "K"),
+    "lockout_temperature": (-100, 15, "°C"),
 }
 """(lowest, highest, unit). A house's values in °F, Btu/h, W/K or kJ/K lie outside them."""
 

@@ -82,7 +82,7 @@ class Plant(HomeModel):
         # A stage runs while its signed temperature is below its start threshold, or once on, its stop one.
         signs, target = np.array([[-1.0], [1], [1]]), heating_setpoints + home.heating_offset
         starts = np.array([-setpoints - home.cooling_offset, target, target]) - homes.hysteresis
-        starts[2] = target - np.maximum(home.droop, homes.hysteresis)
+        starts[2] = target - np.maximum(home.droop * (capacities[1] > 0), homes.hysteresis)
         stops = starts + 2 * homes.hysteresis
         stops[2] = np.where(homes.is_latching, np.maximum(target, stops[2]), stops[2])
         floors = np.where(heater.total_limit[hour] > 0, -np.inf, _OTHER_HEATING_SETPOINT)

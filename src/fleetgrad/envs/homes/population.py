@@ -8,6 +8,8 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.estimation.building_model.population import (
     DEFAULT_BACKUP_DROOP,
+    DUAL_FUEL_LOCKOUT,
+    NO_LOCKOUT,
     Buildings,
     HomeParameters,
     Nameplate,
@@ -89,6 +91,7 @@ def draw_homes(member_keys: Keys) -> Homes:
             furnace_capacity=heater_capacity * equipment.has_furnace,
             fuel_price=draw_linear(0.04, 0.08) * equipment.has_furnace,
             backup_droop=np.full(len(area), DEFAULT_BACKUP_DROOP),
+            lockout_temperature=np.where(equipment.has_furnace, DUAL_FUEL_LOCKOUT, NO_LOCKOUT),
         ),
         type_indexes=type_indexes,
         interior_capacitance=interior,

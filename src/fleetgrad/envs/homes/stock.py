@@ -9,6 +9,7 @@ from fleetgrad.envs.buildings.stock import BuildingStock
 from fleetgrad.envs.ranges import Ranges
 from fleetgrad.estimation.building_model.population import (
     DEFAULT_BACKUP_DROOP,
+    NO_LOCKOUT,
     Buildings,
     HomeParameters,
     Nameplate,
@@ -30,6 +31,7 @@ _HOME_RANGES: Ranges = {
     "cooling_probability": (0.7, 0.9),  # of a home that heats without a heat pump
     "fuel_price": (0.02, 0.14),  # currency units per kWh of heat
     "backup_droop": (0.6, 2.0),  # K
+    "lockout_temperature": (-15, 4),  # °C outdoors, of a heat pump beside a furnace
     "thermostat_offset": (-0.4, 0.4),  # K between the mean temperature and the setpoint
     "output_ratio": (0.75, 1.1),  # a compressor's delivered over its rated output
     "ground_conductance": (0, 0.5),  # W/K per m² of floor
@@ -58,6 +60,7 @@ class HomeStock(BuildingStock):
             backup_capacity=capacity * (has_resistance & ~has_furnace),
             furnace_capacity=capacity * has_furnace,
             fuel_price=values["fuel_price"] * has_furnace,
+            lockout_temperature=np.where(has_furnace, values["lockout_temperature"], NO_LOCKOUT),
             # Half of the installers leave the default, whatever the thermostat does.
             backup_droop=np.where(droop_chances < 0.5, DEFAULT_BACKUP_DROOP, values["backup_droop"]),
         )

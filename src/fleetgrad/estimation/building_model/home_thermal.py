@@ -11,11 +11,18 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Days
-from fleetgrad.estimation.building_model.population import BuildingParameters, HomeParameters
-from fleetgrad.estimation.building_model.thermal import Heater, ThermalModel, create_thermal_model
+from fleetgrad.estimation.building_model.population import BuildingParameters, HomeParameters, Nameplate
+from fleetgrad.estimation.building_model.thermal import (
+    Heater,
+    ThermalModel,
+    compute_heating_limit,
+    create_thermal_model,
+)
 
 GROUND_TEMPERATURE = 15.0  # °C
 BLOWER_POWER_RATIO = 0.02  # kW of electricity per kW of a furnace's heat
+_LOCKOUT_DROOP_SHARE = 0.5
+"""While the heat pump is locked out, some thermostats keep the droop and others drop it."""
 _DAY_ANGLES = HOURS * (2 * np.pi / HOUR_COUNT)
 
 
@@ -45,9 +52,10 @@ class HomeModel(ThermalModel):
         target = heating_setpoints + home.heating_offset
         demand = np.maximum((target - free[0]) / response, 0)
         limit = home.heating_output * heater.heat_pump_limit[hour]
-        start_demand = (target - home.droop - state[0]) / response
+        droop = home.droop * np.where(limit > 0, 1, _LOCKOUT_DROOP_SHARE)
+        start_demand = (target - droop - state[0]) / response
         second_stage = np.minimum(
-            np.maximum(np.maximum(start_demand, demand - home.droop / response - limit), 0),
+            np.maximum(np.maximum(start_demand, demand - droop / response - limit), 0),
             np.minimum(demand, heater.total_limit[hour] - heater.heat_pump_limit[hour]),
         )
         heat_pump = np.minimum(demand - second_stage, limit)
@@ -95,6 +103,12 @@ class HomeModel(ThermalModel):
         return power
 
 
+def compute_available_heating(nameplate: Nameplate, outdoor_temperature: FloatArray) -> FloatArray:
+    """Return the heat pump's heating capacity in kW, which is 0 while it is locked out."""
+    limit, lockout = compute_heating_limit(nameplate, outdoor_temperature), nameplate.lockout_temperature
+    return limit if lockout is None else np.where(outdoor_temperature < lockout, 0, limit)
+
+
 def compute_other_gains(home: HomeParameters) -> FloatArray:
     gains: FloatArray = (
         home.constant_gain + home.sine_gain * np.sin(_DAY_ANGLES) + home.cosine_gain * np.cos(_DAY_ANGLES)
@@ -114,8 +128,13 @@ def create_model(buildings: BuildingParameters, days: Days) -> ThermalModel:
         GROUND_TEMPERATURE - days.weather.temperature
     )
     assert model.heater is not None
+    heat_pump_limit = compute_available_heating(buildings.nameplate, days.weather.temperature)
     heater = model.heater._replace(
-        total_limit=model.heater.total_limit + furnace_capacity,
+        heat_pump_limit=heat_pump_limit,
+        total_limit=model.heater.total_limit
+        - model.heater.heat_pump_limit
+        + heat_pump_limit
+        + furnace_capacity,
         backup_power_ratio=np.where(furnace_capacity > 0, BLOWER_POWER_RATIO, 1.0),
     )
     model = replace(model, forcing=model.forcing + model.cooling_response * gains[:, None], heater=heater)

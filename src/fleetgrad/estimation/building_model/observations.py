@@ -4,6 +4,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Days
+from fleetgrad.estimation.building_model.home_thermal import compute_available_heating
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.thermal import compute_heating_limit
 from fleetgrad.estimation.episode_source import ObservationField
@@ -55,7 +56,7 @@ ALL_YEAR_OBSERVATION_SCHEMA = {
 """With heating. Mirrored values are computed from negated temperature differences and negated cooling."""
 HOME_OBSERVATION_SCHEMA = {
     **ALL_YEAR_OBSERVATION_SCHEMA,
-    "compressor": ObservationField("1 if a compressor serves the day's mode", 1.0, 1.0),
+    "compressor": ObservationField("1 if a compressor can serve the day's mode in this hour", 1.0, 1.0),
     "resistance_heater": ObservationField(
         "its capacity over the reference capacity, on a heating day", 0, 1.5
     ),
@@ -92,13 +93,14 @@ def _estimate_heating_demand(nameplate: Nameplate, outdoor_temperature: FloatArr
 def _describe_equipment(nameplate: Nameplate, days: Days) -> list[FloatArray]:
     fields, is_heating = vars(nameplate), days.load_signs < 0
     fuel_prices = np.minimum(fields["fuel_price"] / np.maximum(np.abs(days.prices).mean(axis=0), 1e-9), 2)
-    is_burning = is_heating & (fields["furnace_capacity"] > 0)
+    heating_limit = compute_available_heating(nameplate, days.weather.temperature)
+    has_furnace = is_heating & (fields["furnace_capacity"] > 0)
     return [
-        np.sign(np.where(is_heating, fields["heating_capacity"], nameplate.cooling_capacity)),
+        np.sign(np.where(is_heating, heating_limit, nameplate.cooling_capacity)),
         is_heating * fields["backup_capacity"] / nameplate.reference_capacity,
         is_heating * nameplate.has_staged_backup * fields["backup_droop"],
-        is_burning,
-        is_burning * fuel_prices,
+        has_furnace,
+        has_furnace * fuel_prices,
     ]
 
 

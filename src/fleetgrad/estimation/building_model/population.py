@@ -44,6 +44,7 @@ _DESIGN_TEMPERATURE_DIFFERENCE = 12.0  # K
 _DESIGN_IRRADIANCE = 0.7  # kW/m²
 _BACKUP_TEMPERATURE_DIFFERENCE = 30.0  # K that the resistance heater can maintain alone
 DEFAULT_BACKUP_DROOP = 1.1  # K, which is 2 °F
+NO_LOCKOUT, DUAL_FUEL_LOCKOUT = -100.0, -4.0  # °C outdoors: the defaults without a furnace and with one
 
 
 @dataclass(frozen=True)
@@ -58,10 +59,11 @@ class Nameplate:
     estimated_capacitance: FloatArray  # kWh/K
     heating_capacity: FloatArray | None = None  # kW of heat at 8 °C outdoors; None if the fleet only cools
     backup_capacity: FloatArray | None = None  # kW of resistance heating
-    # The fields of homes. All three are None for equipment that holds its setpoint exactly.
+    # The fields of homes. All are None for equipment that holds its setpoint exactly.
     furnace_capacity: FloatArray | None = None  # kW of heat
     fuel_price: FloatArray | None = None  # currency units per kWh of the furnace's heat
     backup_droop: FloatArray | None = None  # K below the setpoint at which a heat pump's second stage starts
+    lockout_temperature: FloatArray | None = None  # °C outdoors, below which the heat pump does not run
 
     @property
     def is_home(self) -> bool:
@@ -72,7 +74,8 @@ class Nameplate:
         lacks_equipment = any(
             np.any(values == 0) for values in (self.cooling_capacity, self.heating_capacity)
         )
-        return self.is_home or self.furnace_capacity is not None or lacks_equipment
+        fields = (self.furnace_capacity, self.backup_droop, self.lockout_temperature)
+        return lacks_equipment or any(values is not None for values in fields)
 
     @property
     def has_staged_backup(self) -> BoolArray:
@@ -97,12 +100,14 @@ class Nameplate:
 
 def complete_home_nameplate(nameplate: Nameplate) -> Nameplate:
     """Return `nameplate` with every field. A capacity of None is absent equipment."""
-    defaults = {"backup_droop": DEFAULT_BACKUP_DROOP}
+    has_furnace = np.greater(0 if nameplate.furnace_capacity is None else nameplate.furnace_capacity, 0)
+    lockout = np.where(has_furnace, DUAL_FUEL_LOCKOUT, NO_LOCKOUT)
+    defaults = {"backup_droop": DEFAULT_BACKUP_DROOP, "lockout_temperature": lockout}
     fields = {
         name: np.full_like(nameplate.floor_area, defaults.get(name, 0)) if values is None else values
         for name, values in vars(nameplate).items()
     }
-    completed, has_furnace = replace(nameplate, **fields), fields["furnace_capacity"] > 0
+    completed = replace(nameplate, **fields)
     for is_invalid, message in (
         (completed.reference_capacity == 0, "every capacity is 0"),
         (has_furnace & (fields["fuel_price"] == 0), "furnace_capacity needs a fuel_price above 0"),

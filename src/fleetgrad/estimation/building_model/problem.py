@@ -15,13 +15,13 @@ SETPOINT_RANGE = 5.0
 MIN_DEADBAND = 1.0  # K between the heating and the cooling setpoint
 COMFORT_HALF_WIDTH = 2.0  # K
 REFERENCE_FLOOR_AREA = 150.0  # m²
-_EXCESS_DISCOMFORT_ENERGY = 2.0
+EXCESS_DISCOMFORT_ENERGY = 2.0
 """A K·h above the limit costs as much as this many kWh per 150 m² in an event: more than it saves."""
 _PEAK_THRESHOLD_RATIO = 0.85
 """Of a thermostat's highest steady-state power. Thermal mass keeps its real peak about this low."""
-_FREE_POWER_RATIO = 0.3
+FREE_POWER_RATIO = 0.3
 """This share of the rated power is never charged, so that load can move freely on mild days."""
-_RATED_EFFICIENCY = 3.0
+RATED_EFFICIENCY = 3.0
 
 
 class RewardWeights(Protocol):
@@ -126,7 +126,7 @@ class ControlProblem:
         """Per K·h by which a day exceeds `reward.discomfort_limit`, with shape (rows,)."""
         price = self.reward.cost_weight * np.abs(self.days.prices).max(axis=0) + self.reward.event_charge
         size = self.buildings.nameplate.floor_area / REFERENCE_FLOOR_AREA
-        prices: FloatArray = _EXCESS_DISCOMFORT_ENERGY * size * price
+        prices: FloatArray = EXCESS_DISCOMFORT_ENERGY * size * price
         return prices
 
     @cached_property
@@ -138,12 +138,12 @@ class ControlProblem:
         """
         nameplate, signs = self.buildings.nameplate, self.days.load_signs
         thermostat_power = self.model.compute_power(signs * np.maximum(signs * self._thermostat_cooling, 0))
-        rated_power = nameplate.reference_capacity / _RATED_EFFICIENCY
+        rated_power = nameplate.reference_capacity / RATED_EFFICIENCY
         if nameplate.heating_capacity is not None and nameplate.backup_capacity is not None:
-            heating_power = nameplate.heating_capacity / _RATED_EFFICIENCY + nameplate.backup_capacity
+            heating_power = nameplate.heating_capacity / RATED_EFFICIENCY + nameplate.backup_capacity
             rated_power = np.where((signs < 0) & (heating_power > 0), heating_power, rated_power)
         thresholds = np.maximum(
-            _PEAK_THRESHOLD_RATIO * thermostat_power.max(axis=0), _FREE_POWER_RATIO * rated_power
+            _PEAK_THRESHOLD_RATIO * thermostat_power.max(axis=0), FREE_POWER_RATIO * rated_power
         )
         return thresholds, self.reward.peak_charge / rated_power
 

@@ -1,0 +1,147 @@
+"""The controller in homes with staged equipment."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from experiments.homes import ControlledHomes
+from fleetgrad.agent.building import BuildingController, Nameplate, Readings
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_inputs import convert_plan
+from fleetgrad.estimation.day_records import DayRecord
+from fleetgrad.estimation.outcome_check import is_underperforming
+from fleetgrad.learning.factory import create_basis
+from fleetgrad.learning.imitation import create_initial_coefficients
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
+from tests.agent import test_controller_inputs as inputs
+from tests.agent.test_controller_inputs import CONFIG, create_plan
+from tests.envs.test_homes import TASK
+
+BASIS = create_basis(CONFIG, TASK)
+NAMEPLATE = Nameplate(24, 1, 150, 8, 0.3, 10, 8, 10)
+FURNACE = {"heating_capacity": None, "backup_capacity": None, "furnace_capacity": 15, "fuel_price": 0.06}
+
+
+@pytest.fixture(scope="module")
+def policy():
+    return Policy(1, create_initial_coefficients(CONFIG, BASIS, TASK))
+
+
+def create_controller(directory, basis=BASIS, schedule=None, **fields):
+    nameplate = replace(NAMEPLATE, **fields)
+    return BuildingController(
+        basis, nameplate, directory, min_setpoint=16, max_setpoint=29, schedule=schedule
+    )
+
+
+@pytest.mark.parametrize("outdoor", [-5, 32])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"cooling_capacity": 0},
+        {"heating_capacity": 0},
+        {"heating_capacity": 0, "backup_capacity": 0},
+        FURNACE,
+    ],
+)
+def test_any_equipment_trains_in_either_job_and_acts_on_a_policy_for_homes(tmp_path, policy, fields, outdoor):
+    for basis, job_policy in ((BASIS, policy), (inputs.BASIS, inputs.POLICY)):
+        controller = create_controller(tmp_path, basis, **fields)
+        controller.choose_setpoint(job_policy, create_plan(outdoor), 0, Readings(24, outdoor, 0))
+        assert controller.fault == DeviceFault.NONE
+        assert basis is not BASIS or controller.activity == DeviceActivity.LATEST_VERSION
+        assert np.isfinite(controller.provide_gradient(SimpleNamespace(policy=job_policy)).values).all()
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        (FURNACE | {"fuel_price": None}, "needs a fuel_price"),
+        (FURNACE | {"backup_capacity": 5}, "conflicts with backup_capacity"),
+        (FURNACE | {"furnace_capacity": 0, "cooling_capacity": 0}, "every capacity is 0"),
+        ({"lockout_temperature": 35}, "lockout_temperature=35"),
+    ],
+)
+def test_inconsistent_equipment_is_refused(tmp_path, fields, message):
+    with pytest.raises(InputError, match=message):
+        create_controller(tmp_path, **fields)
+
+
+def test_recovery_from_an_override_follows_the_room_and_a_repeated_call_does_not_speed_it(tmp_path, policy):
+    controller, plan = create_controller(tmp_path), create_plan(-5)
+    controller.choose_setpoint(policy, plan, 0, Readings(18, -5, 0), 18)
+    assert controller.activity == DeviceActivity.OVERRIDDEN
+    # The limit is the room plus 0.6 of the droop of 1.1 K, or the previous hour's setpoint plus 0.3 K.
+    for hour, indoor, expected in ((1, 18, 18.66), (1, 18, 18.66), (2, 18, 18.96), (3, 19.5, 20.16)):
+        assert controller.choose_setpoint(
+            policy, plan, hour, Readings(indoor, -5, 0)
+        ).heating == pytest.approx(expected)
+    assert controller.choose_setpoint(None, plan, 4, Readings(20, -5, 0)).heating == 24
+    assert controller.activity == DeviceActivity.OFF
+
+
+def find_members(*labels):
+    all_labels = TASK.get_member_labels("evaluation", np.arange(200))
+    return np.array([all_labels.index(label) for label in labels])
+
+
+def test_switches_overrides_and_absent_equipment_cause_no_fault(tmp_path, policy):
+    members = find_members("heat_pump_with_backup", "dual_fuel", "furnace_only", "cooling_only")
+    homes = ControlledHomes(TASK, BASIS, members, 108, tmp_path)
+    for _ in range(8):
+        homes.run_day(policy)
+    assert homes.counts.keys() <= {"policy", "occupant", "fallback"}
+    assert homes.counts["policy"] > 0.85 * homes.counts.total()
+    assert homes.counts["occupant"] > 0
+
+
+def create_records(flags, **harms):
+    """Return a day for each `is_policy` flag, and its errors. The model predicts 22 °C and no back-up."""
+    records, errors = [], np.zeros((2, 24, len(flags)))
+    for day, is_policy in enumerate(flags):
+        record = DayRecord(day, is_heating=True)
+        record.apply_plan(convert_plan(create_plan(5)), 0)
+        values = {name: daily_values[day] for name, daily_values in harms.items()}
+        errors[0, :, day] = -values.get("temperature_drop", 0)
+        record.end_temperatures[:], record.second_stage[:] = 22 + errors[0, :, day], values.get("backup", 0)
+        record.is_policy[:], record.load_ratios[:], record.heating_setpoints[:] = is_policy, -0.3, 22
+        records.append(record)
+    return records, errors
+
+
+@pytest.mark.parametrize("name", ["temperature_drop", "backup"])
+@pytest.mark.parametrize(
+    ("flags", "values", "expected"),
+    [
+        ([1, 1, 1], [0, 0, 0.3], False),
+        ([1] * 14, [0] * 13 + [1], True),
+        ([1, 0, 0], [1, 0, 0], True),
+        ([1, 0], [1, 1], False),
+        ([1] + [0] * 6, [1] + [0] * 6, False),
+    ],
+)
+def test_measured_harm_counts_until_it_ages_or_also_occurs_without_the_policy(name, flags, values, expected):
+    nameplate = Nameplate(*np.array([[24, 1, 150, 8, 0.3, 10, 8, 10]]).T)
+    assert is_underperforming(nameplate, *create_records(flags, **{name: values})) == expected
+
+
+def test_controller_falls_back_if_the_policy_starts_the_resistance_heater(tmp_path, policy):
+    homes = ControlledHomes(TASK, BASIS, find_members("heat_pump_with_backup"), 45, tmp_path)
+    (controller,), history = homes.controllers, []
+    choose_setpoint = controller.choose_setpoint
+
+    def add_backup_after_each_rise(policy, plan, hour, readings, *arguments):
+        if len(history) > 72 and history[-1].heating > history[-2].heating + 0.1:
+            readings = readings._replace(backup_ratio=1)
+        history.append(choose_setpoint(policy, plan, hour, readings, *arguments))
+        return history[-1]
+
+    controller.choose_setpoint = add_backup_after_each_rise
+    for expected_fault in [DeviceFault.NONE] * 4 + [DeviceFault.UNDERPERFORMING]:
+        homes.run_day(policy)
+        assert controller.fault == expected_fault
+    assert controller.activity == DeviceActivity.REFUSING
+    assert history[-1].heating == homes.nameplates[0].preferred_temperature

@@ -1,0 +1,126 @@
+"""Homes: the equipment's model, the plants that it approximates, and the learner's ranges."""
+
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.envs.factory import create_task
+from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models
+from fleetgrad.reports.buildings import ControllerTrace
+
+INDEXES = np.arange(400)
+
+
+def load_task(*overrides):
+    return create_task(load_scenario(Path("scenarios/homes.toml"), overrides).environment)
+
+
+TASK = load_task()
+
+
+def create_winter_problem(population="fleet", day=10):
+    return TASK.create_problem(population, INDEXES, INDEXES, np.full(len(INDEXES), day))
+
+
+def test_gradient_through_the_stages_and_the_recovery_limit_matches_finite_differences():
+    problem, rng = TASK.create_problem("simulator", INDEXES, INDEXES), np.random.default_rng(0)
+    actions, directions = rng.uniform(-0.6, 0.95, (2, 24, len(INDEXES), 1))
+    episodes = BuildingEpisodes(problem)
+    for hour_actions in actions:
+        episodes.step(hour_actions)
+    arguments = np.ones(len(INDEXES)), np.zeros_like(episodes.get_observations())
+    gradients = np.array([episodes.backpropagate_step(*arguments) for _ in actions])[::-1]
+    high, low = (
+        problem.compute_schedule_returns((actions + step * directions)[..., 0]) for step in (1e-8, -1e-8)
+    )
+    np.testing.assert_allclose((gradients * directions).sum(axis=(0, 2)), (high - low) / 2e-8, atol=1e-3)
+
+
+@pytest.mark.parametrize("population", ["fleet", "simulator"])
+def test_step_of_the_setpoint_starts_the_resistance_heater_and_a_limited_recovery_does_not(population):
+    problem = create_winter_problem(population, day=93)
+    nameplate, model = problem.buildings.nameplate, problem.model
+    state = problem.run_schedule(np.full((24, 1), 0.4))[3].state
+    has_reserve = -model.compute_steady_cooling(state[0])[4] < 0.7 * model.heater.heat_pump_limit[4]
+    rows = nameplate.has_staged_backup & has_reserve & problem.days.is_heating & (model.home.droop > 1.1)
+    cooling_setpoints, limited_setpoints = problem.choose_setpoints(state, np.array([-0.2]))
+    stepped, limited = (
+        model.run_hour(4, state, cooling_setpoints + 9, setpoints)[1][2][rows]
+        for setpoints in (state[0] + 3, limited_setpoints)
+    )
+    assert rows.sum() > 10
+    assert stepped.min() > 0
+    assert limited.max() == 0
+
+
+def test_each_kind_of_equipment_uses_its_own_energy():
+    labels, actions = np.array(TASK.get_member_labels("fleet", INDEXES)), np.full((24, 1), 0.3)
+    _, cooling, power, _, _, _, fuel_cost = (
+        np.sum(values, axis=0) for values in zip(*create_winter_problem().run_schedule(actions), strict=True)
+    )
+    nameplate, rows = create_winter_problem().buildings.nameplate, labels == "furnace_only"
+    assert cooling[labels != "cooling_only"].max() < 0
+    np.testing.assert_allclose(fuel_cost[rows], (-cooling * nameplate.fuel_price)[rows])
+    np.testing.assert_allclose(power[rows], -0.02 * cooling[rows])
+    np.testing.assert_allclose((power + cooling)[labels == "resistance_only"], 0, atol=1e-9)
+    assert not fuel_cost[nameplate.furnace_capacity == 0].any()
+    assert not power[labels == "cooling_only"].any()
+    summer = TASK.create_problem("fleet", INDEXES, INDEXES, np.full(len(INDEXES), 190))
+    trace = ControllerTrace(summer, summer.run_schedule(actions))
+    assert not trace.discomfort[rows].any()
+    assert trace.power[:, nameplate.cooling_capacity > 0].any(axis=0).all()
+
+
+def test_plants_cycle_within_the_hour_and_occupants_override_a_deep_setback():
+    problem = create_winter_problem()
+    nameplate = problem.buildings.nameplate
+    rows = (nameplate.furnace_capacity > 0) & (nameplate.heating_capacity == 0)
+    state = problem.run_schedule(np.zeros((24, 1)))[19].state
+    changes = np.diff(problem.model.simulate_hour(20, state, state[-1] + 9, state[-1])[2][:, rows], axis=0)
+    assert ((changes.min(axis=0) < -0.1) & (changes.max(axis=0) > 0.1)).mean() > 0.8
+    mild_share, deep_share = (
+        np.any([step.state[-2] for step in problem.run_schedule(np.full((24, 1), action))], axis=0).mean()
+        for action in (0.3, 1.0)
+    )
+    assert mild_share < 0.2 < 0.5 < deep_share
+
+
+def test_fitted_model_predicts_the_daily_load_better_than_the_nameplate():
+    members = np.arange(200)
+    own_task, _ = TASK.create_controllers("evaluation").create_own_task(members)
+    plant = TASK.create_problem("evaluation", members, members)
+    problems = [
+        replace(own_task, models=models).create_day_problem(
+            members, plant.days, members.astype(np.uint64), plant.initial_state[0]
+        )
+        for models in (own_task.models, create_nameplate_models(own_task.nameplate))
+    ]
+    expected, *predictions = (
+        sum(step.cooling for step in problem.run_schedule(TASK.default_schedule(plant.days)))
+        for problem in (plant, *problems)
+    )
+    fitted_error, prior_error = np.abs(predictions - expected).mean(axis=1)
+    assert fitted_error < 0.7 * prior_error
+
+
+def test_simulator_draws_equipment_from_ranges_and_nameplates_and_not_from_the_fleet(tmp_path, monkeypatch):
+    path = tmp_path / "nameplates.csv"
+    path.write_text(
+        "preferred_temperature,comfort_priority,floor_area,cooling_capacity,estimated_heat_loss,"
+        "estimated_capacitance,furnace_capacity,fuel_price\n22,1,150,0,0.3,10,17,0.5\n"
+    )
+    overrides = [
+        f"environment.simulator.nameplates_file={path}",
+        "environment.simulator.ranges.furnace_probability=[0, 0]",
+    ]
+    monkeypatch.delattr("fleetgrad.envs.homes.task.draw_homes")
+    problem = load_task(*overrides).create_problem("simulator", INDEXES, INDEXES)
+    assert set(problem.buildings.nameplate.furnace_capacity) == {0, 17}
+    assert np.isfinite(problem.compute_schedule_returns(np.zeros((24, 1)))).all()
+    with pytest.raises(InputError, match=r"set environment.homes = true"):
+        load_task(*overrides, "environment.homes=false")
