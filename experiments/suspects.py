@@ -16,8 +16,8 @@ from unittest.mock import patch
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.estimation.building_model.observations import OBSERVATION_SCHEMA
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE, ListSuspects
-from fleetgrad.server.admin.devices import SIMULATED_NAME_PREFIX
-from fleetgrad.server.admin.suspects import list_suspects
+from fleetgrad.server.admin.changes.devices import SIMULATED_NAME_PREFIX
+from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.simulation import virtual
 from fleetgrad.simulation.attacks import faults
 from fleetgrad.simulation.attacks.formulas import SignFlip

@@ -24,11 +24,11 @@ from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.releases import check_releases
+from fleetgrad.server.admin.changes.writes import plan_write
+from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE
-from fleetgrad.server.admin.job_upload import upload_job
-from fleetgrad.server.admin.log_queries import answer_log_query
-from fleetgrad.server.admin.releases import check_releases
-from fleetgrad.server.admin.writes import plan_write
+from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
 from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES

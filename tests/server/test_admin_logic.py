@@ -18,10 +18,11 @@ from fleetgrad.coordinator.entries import (
 from fleetgrad.coordinator.rollback import create_restore, create_rollback
 from fleetgrad.deployment.verification import verify_log
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin import api, devices, writes
-from fleetgrad.server.admin.events import EventHistory
-from fleetgrad.server.admin.returns import MAX_POINT_COUNT, sample_versions
-from fleetgrad.server.admin.round_statistics import RoundStatistics
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes import devices, writes
+from fleetgrad.server.admin.monitoring.events import EventHistory
+from fleetgrad.server.admin.monitoring.returns import MAX_POINT_COUNT, sample_versions
+from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
 from tests.coordinator.harness import OUTLIER_VALUE, Coordinator
 
 PRIME = 2**255 - 19

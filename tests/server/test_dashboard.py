@@ -23,7 +23,7 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
-from fleetgrad.server.admin.rollout_summary import DeviceKind, summarize_rollout
+from fleetgrad.server.admin.monitoring.rollout_summary import DeviceKind, summarize_rollout
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB
 

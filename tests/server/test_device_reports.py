@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
-from fleetgrad.server.admin.device_reports import DeviceReports
 from fleetgrad.server.admin.documents import DeviceRecord
+from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.gateway.peer_api import REPORT_RECORD
 
 LATEST, REFUSING = DeviceActivity.LATEST_VERSION, DeviceActivity.REFUSING

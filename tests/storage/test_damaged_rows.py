@@ -12,9 +12,9 @@ from fleetgrad.coordinator.rollback import create_restore, create_rollback
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.device_queries import answer_device_query, count_devices
-from fleetgrad.server.admin.log_queries import answer_log_query
-from fleetgrad.server.admin.returns import sample_versions
+from fleetgrad.server.admin.monitoring.returns import sample_versions
+from fleetgrad.server.admin.queries.device_queries import answer_device_query, count_devices
+from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError, open_replica_archive
 from fleetgrad.storage.archive_database import get_damage_report_path

@@ -15,8 +15,8 @@ from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceCounts
+from fleetgrad.server.admin.monitoring.rollout_summary import classify_device, summarize_rollout
 from fleetgrad.server.admin.rollout import read_device_arms
-from fleetgrad.server.admin.rollout_summary import classify_device, summarize_rollout
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.storage.entry_store import GENESIS_INDEX
 

@@ -14,7 +14,11 @@ from fleetgrad.coordinator.entries import Device
 from fleetgrad.deployment.provisioning import open_provisioner
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
-from fleetgrad.server.admin.devices import convert_record, is_usable_public_key, validate_name_and_labels
+from fleetgrad.server.admin.changes.devices import (
+    convert_record,
+    is_usable_public_key,
+    validate_name_and_labels,
+)
 from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")

@@ -26,8 +26,8 @@ from fleetgrad.deployment.backup import (
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id, derive_public_key
-from fleetgrad.server.admin.log_queries import format_time
-from fleetgrad.server.admin.receipts import Receipt, read_receipts
+from fleetgrad.server.admin.client.receipts import Receipt, read_receipts
+from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably
 from fleetgrad.server.tls import HandshakeTimeoutError, verify_server_certificate
 from fleetgrad.storage.archive import Archive

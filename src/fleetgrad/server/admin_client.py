@@ -23,12 +23,16 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.api import UnavailableError
-from fleetgrad.server.admin.devices import check_concurrent_enrolments, index_devices, is_simulated_name
+from fleetgrad.server.admin.changes.devices import (
+    check_concurrent_enrolments,
+    index_devices,
+    is_simulated_name,
+)
+from fleetgrad.server.admin.changes.releases import check_releases
+from fleetgrad.server.admin.client.job_upload import upload_job
+from fleetgrad.server.admin.client.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
+from fleetgrad.server.admin.client.transport import AdminTransport
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
-from fleetgrad.server.admin.job_upload import upload_job
-from fleetgrad.server.admin.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
-from fleetgrad.server.admin.releases import check_releases
-from fleetgrad.server.admin.transport import AdminTransport
 
 __all__ = ["AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
 

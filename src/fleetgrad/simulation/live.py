@@ -19,7 +19,7 @@ from fleetgrad.coordinator.population import MIN_POPULATION_FRACTION
 from fleetgrad.coordinator.slots import choose_window_rounds
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE
-from fleetgrad.server.admin.devices import create_mixed_fleet_error, is_simulated_name
+from fleetgrad.server.admin.changes.devices import create_mixed_fleet_error, is_simulated_name
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.live_worker import LiveWorker

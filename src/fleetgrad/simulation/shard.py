@@ -22,7 +22,7 @@ from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import Outcome, Refusal, Reply, Request, Submission
-from fleetgrad.server.admin.devices import SIMULATED_NAME_PREFIX
+from fleetgrad.server.admin.changes.devices import SIMULATED_NAME_PREFIX
 from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
 from fleetgrad.simulation.links import DelaySampler, create_fleet_links, sample_no_delay

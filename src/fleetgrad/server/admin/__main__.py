@@ -9,12 +9,12 @@ from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.device_reports import COLLECTION_TIMEOUT_SECONDS, DeviceReports
 from fleetgrad.server.admin.job_migration import migrate_job_inputs
-from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
-from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.monitoring.device_reports import COLLECTION_TIMEOUT_SECONDS, DeviceReports
+from fleetgrad.server.admin.monitoring.monitor import Monitor, derive_metrics_token
+from fleetgrad.server.admin.monitoring.status import StatusCollector
+from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.admin.service import AdminService
-from fleetgrad.server.admin.status import StatusCollector
 from fleetgrad.server.archiver.peer_copy import forward_archive_file
 from fleetgrad.server.connections import (
     create_local_etcd_client,

@@ -7,9 +7,9 @@ from fleetgrad import __version__
 from fleetgrad.coordinator.job import Job, read_job
 from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.documents import WriteResult
-from fleetgrad.server.admin.job_upload import upload_job
-from fleetgrad.server.admin.monitor import Monitor
+from fleetgrad.server.admin.monitoring.monitor import Monitor
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.follower import ArchiveFollower
 

@@ -11,15 +11,15 @@ from aiohttp import web
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.device_queries import count_devices, list_outcomes, query_devices
-from fleetgrad.server.admin.device_reports import DeviceReports
-from fleetgrad.server.admin.key_history import KeyHistory
-from fleetgrad.server.admin.log_queries import answer_log_query
-from fleetgrad.server.admin.monitor import Monitor, derive_metrics_token
-from fleetgrad.server.admin.reader import ArchiveReader
-from fleetgrad.server.admin.releases import MIN_RELEASES, check_releases
-from fleetgrad.server.admin.suspects import list_suspects
-from fleetgrad.server.admin.writes import plan_write
+from fleetgrad.server.admin.changes.key_history import KeyHistory
+from fleetgrad.server.admin.changes.releases import MIN_RELEASES, check_releases
+from fleetgrad.server.admin.changes.writes import plan_write
+from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
+from fleetgrad.server.admin.monitoring.monitor import Monitor, derive_metrics_token
+from fleetgrad.server.admin.queries.device_queries import count_devices, list_outcomes, query_devices
+from fleetgrad.server.admin.queries.log_queries import answer_log_query
+from fleetgrad.server.admin.queries.reader import ArchiveReader
+from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.storage.archive import DamagedArchiveError

@@ -19,8 +19,8 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
-from fleetgrad.server.admin.log_queries import format_time
-from fleetgrad.server.admin.suspects import ReportedFault
+from fleetgrad.server.admin.queries.log_queries import format_time
+from fleetgrad.server.admin.queries.suspects import ReportedFault
 from fleetgrad.server.files import get_staging_path
 from fleetgrad.server.gateway.peer_api import REPORT_RECORD, REPORTS_PATH
 

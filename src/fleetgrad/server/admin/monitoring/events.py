@@ -6,7 +6,7 @@ from itertools import takewhile
 from fleetgrad.coordinator.entries import Enrolment, Entry, Rollback
 from fleetgrad.coordinator.pauses import AUTOMATIC_ROLLBACK_PREFIX
 from fleetgrad.server.admin.documents import TrainingEvent
-from fleetgrad.server.admin.log_queries import describe_entry, is_audited
+from fleetgrad.server.admin.queries.log_queries import describe_entry, is_audited
 from fleetgrad.storage.archive import Archive
 
 MAX_EVENTS_PER_ACTION = 10

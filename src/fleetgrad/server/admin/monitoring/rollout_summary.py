@@ -16,8 +16,8 @@ from fleetgrad.coordinator.rollout import find_share, format_labels, may_device_
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import DeviceActivity
 from fleetgrad.server.admin import documents
-from fleetgrad.server.admin.device_reports import DeviceReports, format_release
-from fleetgrad.server.admin.round_statistics import (
+from fleetgrad.server.admin.monitoring.device_reports import DeviceReports, format_release
+from fleetgrad.server.admin.monitoring.round_statistics import (
     MAX_REPORTED_LABEL_COUNT,
     MIN_DEVICES_PER_LABEL,
     count_common_labels,

@@ -10,9 +10,9 @@ from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.admin import documents
-from fleetgrad.server.admin.device_queries import count_devices
-from fleetgrad.server.admin.log_queries import get_commit_unix_time
-from fleetgrad.server.admin.reader import ArchiveReader
+from fleetgrad.server.admin.queries.device_queries import count_devices
+from fleetgrad.server.admin.queries.log_queries import get_commit_unix_time
+from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.connections import create_local_etcd_client, fetch_document
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
 from fleetgrad.server.learner.election import read_leader_name

@@ -14,8 +14,8 @@ from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.log_queries import format_time
-from fleetgrad.server.admin.suspect_scores import SUSPECT_SCORE, score_devices
+from fleetgrad.server.admin.queries.log_queries import format_time
+from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.storage.archive import Archive
 
 _MAX_RECORD_COUNT = 2_000_000

@@ -16,17 +16,17 @@ from prometheus_client import generate_latest
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
-from fleetgrad.server.admin.device_queries import count_devices
-from fleetgrad.server.admin.device_reports import DeviceReports
 from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, RolloutSummary, TrainingEvent
-from fleetgrad.server.admin.events import EventHistory
-from fleetgrad.server.admin.log_queries import get_commit_unix_time
-from fleetgrad.server.admin.metrics import ReplicaMetrics
-from fleetgrad.server.admin.reader import ArchiveReader
-from fleetgrad.server.admin.returns import ReturnEvaluator
-from fleetgrad.server.admin.rollout_summary import RolloutCensus
-from fleetgrad.server.admin.round_statistics import RoundStatistics, StatisticsSnapshot
-from fleetgrad.server.admin.status import StatusCollector, summarize_workers
+from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
+from fleetgrad.server.admin.monitoring.events import EventHistory
+from fleetgrad.server.admin.monitoring.metrics import ReplicaMetrics
+from fleetgrad.server.admin.monitoring.returns import ReturnEvaluator
+from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
+from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics, StatisticsSnapshot
+from fleetgrad.server.admin.monitoring.status import StatusCollector, summarize_workers
+from fleetgrad.server.admin.queries.device_queries import count_devices
+from fleetgrad.server.admin.queries.log_queries import get_commit_unix_time
+from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.supervisor.reports import read_job_problem

@@ -9,7 +9,7 @@ import numpy as np
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import Device, Enrolment
 from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
-from fleetgrad.server.admin.devices import decode_coordinate, is_simulated_name
+from fleetgrad.server.admin.changes.devices import decode_coordinate, is_simulated_name
 from fleetgrad.storage.archive import Archive
 
 

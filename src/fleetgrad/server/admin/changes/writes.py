@@ -31,8 +31,7 @@ from fleetgrad.coordinator.rollout import change_rollout
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.device_queries import find_devices_by_id, get_devices
-from fleetgrad.server.admin.devices import (
+from fleetgrad.server.admin.changes.devices import (
     check_concurrent_enrolments,
     create_collision_error,
     create_mixed_fleet_error,
@@ -40,7 +39,8 @@ from fleetgrad.server.admin.devices import (
     index_devices,
     is_simulated_name,
 )
-from fleetgrad.server.admin.key_history import KeyHistory
+from fleetgrad.server.admin.changes.key_history import KeyHistory
+from fleetgrad.server.admin.queries.device_queries import find_devices_by_id, get_devices
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import encode_json
 

@@ -12,7 +12,7 @@ from fleetgrad.coordinator.entries import Entry, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin.documents import LabelSummary, RoundSummary
-from fleetgrad.server.admin.log_queries import format_outcome
+from fleetgrad.server.admin.queries.log_queries import format_outcome
 from fleetgrad.storage.archive import Archive
 
 RECENT_ROUND_COUNT = 120

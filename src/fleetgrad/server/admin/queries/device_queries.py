@@ -13,7 +13,7 @@ from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.documents import DeviceRecord, OutcomeRecord
-from fleetgrad.server.admin.log_queries import format_outcome, format_time
+from fleetgrad.server.admin.queries.log_queries import format_outcome, format_time
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.decision_store import ManifestIndex
 

@@ -10,7 +10,7 @@ from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import DeviceActivity
 from fleetgrad.server.admin.documents import DeviceCounts, RolloutSummary
-from fleetgrad.server.admin.round_statistics import StatisticsSnapshot
+from fleetgrad.server.admin.monitoring.round_statistics import StatisticsSnapshot
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
 

@@ -1,0 +1,1 @@
+"""Validating an operator's change, and planning its entry."""

@@ -1,0 +1,1 @@
+"""The parts of `AdminClient`, which run on an operator's machine."""
