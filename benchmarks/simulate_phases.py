@@ -10,15 +10,21 @@ from typing import Any
 
 from fleetgrad.bench.simulate import run_simulate_benchmark
 from fleetgrad.learning.learner import NaturalGradientLearner
-from fleetgrad.simulation import virtual
+from fleetgrad.simulation import virtual, virtual_fleet
 from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.workers import WorkerPool
 
 PHASES = {
-    virtual: ["create_genesis_entry", "commit_local_round", "select_candidates", "create_gradient_batch"],
-    virtual._Fleet: ["share_fits", "run_round", "_run_honest_members"],
-    WorkerPool: ["wait_for_results"],
+    virtual: ["create_genesis_entry", "commit_local_round"],
+    virtual_fleet.VirtualFleet: [
+        "share_fits",
+        "run_round",
+        "_run_honest_members",
+        "_compute_new_jobs",
+        "_submit_jobs",
+    ],
+    WorkerPool: ["call_workers"],
     NaturalGradientLearner: ["prepare_step", "compute_step"],
     Trainer: ["craft_gradients"],
     RunRecorder: ["record_policy", "create_report"],
@@ -32,7 +38,7 @@ def record_durations(owner: object, name: str) -> None:
     def call_timed(*arguments: Any, **options: Any) -> Any:
         start_time, caller = time.perf_counter(), sys._getframe(1)
         result = function(*arguments, **options)
-        label = f"{name} in {caller.f_code.co_name}:{caller.f_lineno}"
+        label = f"{name} in {caller.f_code.co_name}"
         durations[label].append(time.perf_counter() - start_time)
         return result
 

@@ -79,9 +79,10 @@ class RecordedFleet:
             self.gateway.round_close_time = close_time = closed_count * ROUND_SECONDS
             self.gateway.follow_log(close_time - ROUND_SECONDS)
             self.shard.run_until(close_time)
-            self.shard.run_ahead(min(closed_count + lookahead_rounds, ROUND_COUNT) * ROUND_SECONDS)
             while self.submit_due_jobs(close_time):
                 self.shard.run_until(close_time)
+            self.shard.run_ahead(min(closed_count + lookahead_rounds, ROUND_COUNT) * ROUND_SECONDS)
+            self.pending_jobs += self.shard.take_jobs()
             self.early_job_count += len(self.pending_jobs)
             state = self.archive.state
             candidates = self.gateway.list_candidates(state.slot_span, state.active_block)

@@ -1,8 +1,7 @@
-"""One process of a simulation in virtual time: some shards, their gateway, and a thread for gradients."""
+"""One process of a simulation in virtual time: some shards, their gateway, and a share of the gradients."""
 
 import itertools
 from bisect import bisect_right
-from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
@@ -15,29 +14,13 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.envs.buildings.simulated_logs import MemberFits
-from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.protocol.messages import RefusalReason
-from fleetgrad.simulation.gradients import GradientJob, Trainer
+from fleetgrad.simulation.batches import JobBatch, RoutedJob
+from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.outages import find_failed_replicas, has_quorum, list_total_outage_times
 from fleetgrad.simulation.shard import Member, PendingJob, Provisioning, Shard, create_gradient_job
 from fleetgrad.simulation.statistics import FleetStatistics
 from fleetgrad.storage.archive import Archive
-
-
-class RoutedJob(NamedTuple):
-    """A job with its return address. Any worker may compute it."""
-
-    worker_index: int
-    number: int
-    """Increases with each job of that worker."""
-    request_time: float
-    job: GradientJob
-
-
-class JobBatch(NamedTuple):
-    number: int
-    """Increases with each batch of the run, and seeds its episodes."""
-    jobs: list[RoutedJob]
 
 
 class WorkerState(NamedTuple):
@@ -72,10 +55,7 @@ class VirtualWorker:
         ]
         self._pending_jobs: dict[int, tuple[Shard, PendingJob]] = {}
         self._job_numbers = itertools.count()
-        self._executor = ThreadPoolExecutor(1)
         self._next_batch_number = next_batch_number
-        self._due_results: list[Future[list[RoutedJob]]] = []
-        self._early_results: list[Future[list[RoutedJob]]] = []
 
     def fit_joining_members(self, end_time: float) -> MemberFits:
         members = [index for shard in self._shards for index in shard.list_joining_members(end_time)]
@@ -84,27 +64,34 @@ class VirtualWorker:
     def add_fits(self, fits: MemberFits) -> None:
         self._trainer.add_fits(fits)
 
-    def open_round(self, open_time: float, close_time: float, lookahead_time: float) -> list[RoutedJob]:
-        """Run every member until it needs a gradient: to `close_time`, and if it can, to `lookahead_time`."""
+    def open_round(self, open_time: float, close_time: float) -> list[RoutedJob]:
+        """Run every member to `close_time`, or until it needs a gradient."""
         self._archive.refresh_state()
-        self._due_results, self._early_results = self._early_results, []
         self._close_time = close_time
         gateway = self._get_gateway(open_time)
         self._gateways = {bisect_right(self._total_outage_times, open_time): gateway}
         gateway.follow_log(open_time)
         for shard in self._shards:
             shard.run_until(close_time)
+        return self._take_jobs()
+
+    def run_ahead(self, lookahead_time: float) -> list[RoutedJob]:
+        """Return the jobs up to `lookahead_time` that cannot depend on the open round's commit."""
+        for shard in self._shards:
             shard.run_ahead(lookahead_time)
         return self._take_jobs()
 
-    def compute_batches(self, due_batches: list[JobBatch], early_batches: list[JobBatch]) -> list[RoutedJob]:
-        """Compete with the other workers for the batches, and return this one's share of the round's jobs.
-
-        `early_batches` belong to the next round. They go on in the background.
-        """
-        results, self._due_results = [*self._due_results, self._start_batches(due_batches)], []
-        self._early_results.append(self._start_batches(early_batches))
-        return [routed for result in results for routed in result.result()]
+    def compute_batches(self, batches: list[JobBatch]) -> list[RoutedJob]:
+        """Compete with the other workers for `batches`, and return the jobs that this one computed."""
+        computed_jobs = []
+        for batch in filter(self._claim_batch, batches):
+            jobs = [routed.job for routed in batch.jobs]
+            # The members' agents verified the same policies by digest.
+            policies = [self._archive.get_coefficients(job.base_version) for job in jobs]
+            rng = np.random.default_rng([self._trainer.scenario.seed, batch.number, 2])
+            self._trainer.compute_gradients(jobs, policies, rng)
+            computed_jobs += batch.jobs
+        return computed_jobs
 
     def submit_jobs(self, jobs: list[RoutedJob]) -> WorkerState:
         """Run on with computed jobs. Adversaries submit at the last instant of the round."""
@@ -157,23 +144,6 @@ class VirtualWorker:
                     RoutedJob(self._worker_index, number, pending_job[2], create_gradient_job(pending_job))
                 )
         return jobs
-
-    def _start_batches(self, batches: list[JobBatch]) -> Future[list[RoutedJob]]:
-        # The members' agents verified the same policies by digest. The archive belongs to this thread.
-        versions = {routed.job.base_version for batch in batches for routed in batch.jobs}
-        policies = {version: self._archive.get_coefficients(version) for version in versions}
-        return self._executor.submit(self._compute_unclaimed_batches, batches, policies)
-
-    def _compute_unclaimed_batches(
-        self, batches: list[JobBatch], policies: dict[int, Coefficients]
-    ) -> list[RoutedJob]:
-        computed_jobs = []
-        for batch in filter(self._claim_batch, batches):
-            jobs = [routed.job for routed in batch.jobs]
-            rng = np.random.default_rng([self._trainer.scenario.seed, batch.number, 2])
-            self._trainer.compute_gradients(jobs, [policies[job.base_version] for job in jobs], rng)
-            computed_jobs += batch.jobs
-        return computed_jobs
 
     def _claim_batch(self, batch: JobBatch) -> bool:
         """Every worker tries every batch in order, so exactly one finds its number in the shared counter."""
