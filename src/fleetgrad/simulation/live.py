@@ -167,7 +167,7 @@ def run_live_fleet(
             return report_progress(progress)
 
         end_seconds.value = _watch_training(client, trainer, recorder, start_time, check_workers)
-        statistics = FleetStatistics.combine(pool.wait_for_results())
+        statistics = FleetStatistics.sum_parts(pool.wait_for_results())
     version, coefficients = client.get_coefficients()
     parameters = basis.reconstruct(coefficients)
     recorder.record_policy(end_seconds.value, version, parameters)

@@ -205,7 +205,7 @@ class Shard(AgentListener):
             self._schedule(now + delay, self._deliver, member, reply)
 
     def get_statistics(self, now: float) -> FleetStatistics:
-        statistics = FleetStatistics.combine([self._statistics])
+        statistics = FleetStatistics.sum_parts([self._statistics])
         for member in self._members.values():
             if member.host:
                 statistics.add_online_time(member.groups, now - member.session_start)

@@ -43,7 +43,7 @@ class FleetStatistics:
             self.online_seconds_by_group[group] += seconds
 
     @classmethod
-    def combine(cls, parts: Iterable["FleetStatistics"]) -> "FleetStatistics":
+    def sum_parts(cls, parts: Iterable["FleetStatistics"]) -> "FleetStatistics":
         total = cls()
         for part in sorted(parts, key=lambda part: part.online_seconds):  # a fixed order of rounding
             total.byte_count += part.byte_count

@@ -61,7 +61,7 @@ class VirtualFleet:
         return candidates
 
     def get_statistics(self, now: float) -> FleetStatistics:
-        return FleetStatistics.combine(chain(*self._start_call("get_statistics", now).result()))
+        return FleetStatistics.sum_parts(chain(*self._start_call("get_statistics", now).result()))
 
     def _start_call(self, method_name: str, *arguments: object) -> Future[list[Any]]:
         return self._executor.submit(self._pool.call_workers, method_name, *arguments)
