@@ -41,3 +41,11 @@ Random nonces with a cache of recent ones fail when an attacker cycles through m
 holds, and those replays would spend the victim's rate limit. A counter with a 64-request window does not have that
 fault. A replay spends no tokens and draws at most one 54-byte refusal per round, which carries the highest counter,
 so that a device that lost its state can continue.
+
+## Traffic of a chain of padded fetches
+
+With a rotation of 30 versions, a 600 s link whose address changes within a round trip uses 59.8 KB an hour, against the 50 KB that
+its test allowed with a rotation of 120. Per hour, 24 padded fetches take 30 KB, their replies 15 KB, and submissions the rest. Two savings
+were estimated from the packet trace and not built. Padding to 1.2 times the largest one-block reply saves about 9 KB, but a larger
+update is then refused. Not repeating a link of the chain saves 7 KB, but one loss then costs a round trip of 20 minutes. The test holds
+every other case to 50 KB, and these to 61 KB.

@@ -34,3 +34,78 @@ The whole command took 14.0, 15.3 and 14.2 s with three threads on a busy machin
 4.6 s and the statistics 1.5 s; most of the rest was single-threaded passes over one index per row. Scattering each block as it
 is read would remove those passes, and was not built for a weekly command. Readings with many more than three decimals have
 more distinct texts, and will be slower.
+
+## Intervals with large meters and gaps
+
+**Problem.** With 2,000 meters, a 5% share and 2% of the meters 40 times larger, one acting group in eight has no large meter. Its
+mean is then 44% too low, and its own variance does not show that. With no effect and no earlier readings, the report found savings
+in 16% (cost) and 24% (event power) of the trials. Filled-in readings counted as measurements, which gave 14% when 30% of the meters
+lacked the event.
+
+**Options.** A bootstrap of each arm cannot help, since it also sees only the arm's own meters. A permutation test sees them all.
+The estimator is linear in the readings, so each permutation has one effect at which it ties with the actual assignment, and the
+interval is two quantiles of those effects, with no search. Each limit is also converted to an effect proportional to use, which
+keeps its sign. The table has the misses below and above the truth, in percent of 600 trials. The aim is 2.5 each.
+
+| Fleet, earlier readings | Interval | No effect on cost | Half the meters shed 90% of the event | A 10% rise is detected |
+|---|---|---|---|---|
+| Homes, yes | t | 2.7, 1.5 | 2.7, 0.8 | 82 |
+| | Permutation | 2.5, 2.2 | 1.8, 2.0 | 86 |
+| | Union | 2.2, 1.2 | 1.7, 0.8 | 80 |
+| Large, yes | t | 5.7, 2.3 | 15.0, 1.3 | 14 |
+| | Permutation | 2.7, 1.7 | 0.0, 4.0 | 9 |
+| | Union | 1.3, 0.3 | 0.0, 0.5 | 2 |
+| Large, no | t | 15.2, 0.0 | 18.0, 0.0 | 0 |
+| | Permutation | 2.3, 2.7 | 0.0, 1.3 | 6 |
+| | Union | 2.3, 0.0 | 0.0, 0.0 | 0 |
+
+The permutation interval alone is nearest to its rate, but it assumes that the effect is equal or proportional for all meters, and
+the t interval does not. The union was chosen: a verdict that is withheld costs another week, and a wrong one costs a rollout. A
+studentized permutation test would be valid in both cases, but has no closed form, and was not built. The first version widened each
+arm and subtracted the arms; that missed in only 0.3% of the trials without earlier readings, so the difference is now widened directly.
+
+A meter with none of a metric's readings now has no weight in that metric. False verdicts in 1,000 trials, lower and higher:
+
+| Fleet | Before: cost; event | After: cost; event |
+|---|---|---|
+| Homes | 2.5, 1.6; 4.3, 1.5 | 1.6, 1.4; 2.9, 1.2 |
+| Large | 4.4, 2.3; 6.3, 2.6 | 0.4, 0.1; 0.6, 0.4 |
+| Large, no earlier readings | 16.3, 0; 23.6, 0 | 2.6, 0; 2.4, 0 |
+| 30% lack the event | 2.5, 1.4; 9.3, 4.6 | 1.5, 1.4; 1.6, 1.1 |
+
+**Absent meters** cannot be corrected for, because the file does not say what they used. A stratified Fisher test decides whether
+the groups lost them equally, and the verdict is withheld if not. It cannot see a loss that is equal in number but not in kind.
+
+**Half hours.** The log held only hourly prices and events, so an event from 16:30 included the pre-cooling before it. Storing the whole
+step function would triple the bytes of an hourly tariff. The calendar stores only the hours in which a value changes, which is
+nothing for most tariffs, and leaves their digests unchanged.
+
+## Reading with Polars
+
+**Problem.** With 15 decimals every reading is a distinct text, so the dictionary trick made 5.8 million Python calls: 47 s. Arrow
+also refuses rows that end early, as Green Button's do, and can only skip them through a Python callback.
+
+Polars now converts each reading as if any mark were a decimal point. Rows with the same punctuation differ from that by one factor
+(1, or 1,000 for digit grouping), so the strict reader still decides, from one row of each kind. In one warm process with two threads:
+
+| Step | Seconds | Times `polars.read_csv` |
+|---|---|---|
+| First version, with a window function and two gathers per column | 1.9 to 2.2 | 2.5 to 4.4 |
+| Categorical codes, and one gather per column | 1.55 | 3.1 to 3.6 |
+| Stripping and replacing commas only where the plain conversion fails | 1.3 to 1.75 | 2.8 to 3.6 |
+
+The machine was shared, and Polars' own time varied from 0.4 to 0.8 s.
+
+**Polars aborts** when an allocation fails, and with 32 threads it exceeded 8 GB of address space on a 290 MB file. The reader now runs in a
+child process with at most four threads and one malloc arena. That file then needs under 2 GB, and a failure is an ordinary error. It costs about 0.6 s.
+
+**Polars for the small files** would have left one reader. It splits ` "0,5"` after a space, and refuses a whole file for one inch mark in a name,
+without a line number. The `csv` module reads both. The wrong guess was that a library would shorten the parsers much: splitting was
+already a library call, and the rest is meaning (units, clock changes, hour-ending labels). Deleting an unused integer parser and merging the
+daily and dated time parsers only paid for the four utilities' layouts: 1,366 lines before, and 1,367 after.
+
+**Layouts** came from the tests and notes of open-source readers, not from the utilities' own files. One analysis of the Low Carbon London data
+against its tariff concludes that its stamps are interval ends in GMT all year; the file does not say so.
+
+323 generated variants of meter, tariff, event, device, nameplate and weather files were run. None was misread. Two findings were fixed: a
+utility's export with its columns reordered was refused, and an empty meter column was reported as duplicate readings.

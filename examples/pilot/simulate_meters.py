@@ -3,8 +3,8 @@
     python examples/pilot/simulate_meters.py OUTPUT_DIRECTORY
 
 It writes `meters.csv` for the week before and the week after today, and `scenario.toml` with the tariff and
-events of those days. Every building holds a fixed setpoint, except that the acting devices run the latest
-version in the second week.
+events of those days. Every building holds its occupants' setpoint, except that the acting devices run the
+latest version in the second week.
 """
 
 import csv
@@ -23,6 +23,8 @@ from fleetgrad.reports.fleet_load import continue_problem
 from fleetgrad.server.admin.rollout import read_device_arms
 from fleetgrad.server.admin_client import AdminClient
 
+APPLIANCE_KW = 0.5
+
 
 def write_scenario(output_directory, dates):
     (output_directory / "tariff.csv").write_text("start,price\n00:00,0.12\n15:00,0.36\n20:00,0.12\n")
@@ -40,6 +42,10 @@ def write_scenario(output_directory, dates):
     return path
 
 
+def hold_setpoint(problem):
+    return problem.run_schedule(np.zeros_like(problem.days.prices))
+
+
 def iterate_readings(client, task, dates, rollout_date):
     """Yield (meter, start, kWh) for every device and hour."""
     spec, devices = client.get_job().spec, read_device_arms(client)
@@ -52,12 +58,12 @@ def iterate_readings(client, task, dates, rollout_date):
         for day_index, date in enumerate(dates):
             day_indexes = np.full(len(members), day_index)
             problem = task.create_problem("evaluation", members, day_indexes, day_indexes)
-            run_day = controllers["policy" if may_act and date > rollout_date else "thermostat"]
+            run_day = controllers["policy"] if may_act and date > rollout_date else hold_setpoint
             transitions = run_day(continue_problem(problem, transitions) if transitions else problem)
             if date != rollout_date:
                 for hour, transition in enumerate(transitions):
                     for member, power in zip(members, transition.power, strict=True):
-                        yield names[member], f"{date} {hour:02}:00", f"{power:.4f}"
+                        yield names[member], f"{date} {hour:02}:00", f"{power + APPLIANCE_KW:.4f}"
 
 
 def main():

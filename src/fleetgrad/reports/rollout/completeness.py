@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import Experiment
 from fleetgrad.reports.rollout.randomization import is_selection_balanced
@@ -36,9 +36,12 @@ def select_intervals(readings: MeterReadings, experiment: Experiment) -> IntArra
     return np.flatnonzero(is_selected)
 
 
-def find_omitted_intervals(starts: FloatArray, seconds: float, experiment: Experiment) -> tuple[int, float]:
-    """Return how many of the period's intervals are not in `starts`, and the start of the first."""
-    gap_starts = np.append(starts[0] - (starts[0] - experiment.start) // seconds * seconds, starts + seconds)
+def find_omitted_intervals(
+    readings: MeterReadings, experiment: Experiment, intervals: IntArray
+) -> tuple[int, float]:
+    """Return the (count, first start) of those since the period's first reading that `intervals` lacks."""
+    starts, seconds = readings.starts[intervals], readings.interval_seconds
+    gap_starts = np.append(readings.starts[readings.starts >= experiment.start][0], starts + seconds)
     counts = (np.append(starts, experiment.end) - gap_starts) // seconds
     return int(counts.sum()), float(gap_starts[np.argmax(counts > 0)])
 

@@ -160,7 +160,7 @@ def compare_arms(
             names_by_problem[problem].append(name)
         metrics[name] = replace(effect, is_reliable=not problem)
     warnings = [f"unreliable {', '.join(names)}: {problem}" for problem, names in names_by_problem.items()]
-    omitted_count, first_omitted = find_omitted_intervals(readings.starts[intervals], seconds, experiment)
+    omitted_count, first_omitted = find_omitted_intervals(readings, experiment, intervals)
     if omitted_count:
         warnings.append(
             f"{omitted_count} of {omitted_count + len(intervals)} intervals are left out, the first at "
