@@ -1,79 +1,83 @@
-"""One of OCHRE's houses, an hour at a time. It needs only OCHRE's virtual environment.
+"""One OCHRE house as a plant process. docs/independent-plants.md shows how to run it."""
 
-As a program, it takes the arguments of `House`, prints `House.description`, and then answers each line of
-setpoints on standard input with the result of `House.run_hour`. Every answer is one line of JSON.
-"""
-
-import contextlib
-import json
-import sys
 from datetime import datetime, timedelta
 from pathlib import Path
-from zoneinfo import ZoneInfo
+from statistics import fmean
 
 import ochre
 
-OCHRE_DEFAULTS = Path(ochre.__file__).parent / "defaults"
-WEATHER_FILE = str(OCHRE_DEFAULTS / "Weather/USA_CO_Denver.Intl.AP.725650_TMY3.epw")
-STEPS_PER_HOUR = 6
+from examples.plants.protocol import Connection, Description, Hour, Request
+
+_INPUT_DIRECTORY = Path(ochre.__file__).parent / "defaults/Input Files"
+_STEPS_PER_HOUR = 20
+"""With steps of 5 minutes or more, OCHRE replaces its on/off thermostat by equipment that modulates."""
+_KWH_PER_THERM = 29.307
+_CEILING_HEIGHT = 2.44  # m
+_TYPICAL_HEAT_LOSS = 0.002  # kW/K per m² of floor
 
 
 class House:
-    def __init__(self, name, first_day, day_count):
-        input_directory = OCHRE_DEFAULTS / "Input Files"
-        midnight = datetime.fromisoformat(str(first_day))
-        with contextlib.redirect_stdout(sys.stderr):
-            self._dwelling = ochre.Dwelling(
-                # OCHRE runs in standard time, an hour behind the calendar's summer time.
-                start_time=midnight - ZoneInfo("America/Denver").dst(midnight),
-                time_res=timedelta(hours=1) / STEPS_PER_HOUR,
-                duration=timedelta(days=int(day_count)),
-                initialization_time=timedelta(days=3),
-                hpxml_file=str(input_directory / f"{name}.xml"),
-                hpxml_schedule_file=str(input_directory / f"{name.partition('-')[0]}_schedule.csv"),
-                weather_file=WEATHER_FILE,
-                verbosity=7,
-                save_results=False,
-                seed=1,
+    """Relative file names are in OCHRE's input directory. `options` are arguments of `ochre.Dwelling`."""
+
+    def __init__(self, request: Request, hpxml_file: str, schedule_file: str, **options: object) -> None:
+        self._dwelling = dwelling = ochre.Dwelling(
+            start_time=datetime.fromisoformat(request.first_day),
+            time_res=timedelta(hours=1) / _STEPS_PER_HOUR,
+            duration=timedelta(days=len(request.is_occupied)),
+            initialization_time=timedelta(days=1),
+            hpxml_file=str(_INPUT_DIRECTORY / hpxml_file),
+            hpxml_schedule_file=str(_INPUT_DIRECTORY / schedule_file),
+            weather_file=request.weather_file,
+            verbosity=0,
+            save_results=False,
+            seed=request.seed,
+            **options,
+        )
+        self._zone = dwelling.envelope.indoor_zone
+        self._cooler, self._heater = map(dwelling.get_equipment_by_end_use, ("HVAC Cooling", "HVAC Heating"))
+        if not isinstance(self._heater, ochre.ASHPHeater | ochre.GasFurnace):
+            raise ValueError(f"{hpxml_file} has a {self._heater.name}; expected a heat pump or a gas furnace")
+        self._has_furnace = has_furnace = self._heater.is_gas
+        area, capacity = self._zone.volume / _CEILING_HEIGHT, self._heater.capacity_list[-1] / 1000
+        self.description = Description(
+            floor_area=area,
+            estimated_heat_loss=_TYPICAL_HEAT_LOSS * area,
+            cooling_capacity=self._cooler.capacity_list[-1] / 1000,
+            heating_capacity=0.0 if has_furnace else capacity,
+            backup_capacity=0.0 if has_furnace else self._heater.er_capacity_rated / 1000,
+            furnace_capacity=capacity if has_furnace else 0.0,
+            furnace_efficiency=1 / self._heater.eir_max if has_furnace else 1.0,
+        )
+
+    def _read_equipment(self) -> tuple[float, ...]:
+        """Return the last step's values of `Hour`, from `power` on."""
+        cooler, heater = self._cooler, self._heater
+        cooling, heating = (
+            (unit.mode not in ("Off", "ER On")) * unit.speed_idx / unit.n_speeds for unit in (cooler, heater)
+        )
+        stages = (
+            (0.0, heating) if self._has_furnace else (heating, heater.er_capacity / heater.er_capacity_rated)
+        )
+        fuel = heater.gas_therms_per_hour * _KWH_PER_THERM
+        return cooler.electric_kw + heater.electric_kw, fuel, cooling, *stages
+
+    def run_hour(self, heating_setpoint: float, cooling_setpoint: float) -> Hour:
+        temperatures, rows = [], []
+        for _ in range(_STEPS_PER_HOUR):
+            self._dwelling.update(
+                {
+                    "HVAC Cooling": {"Setpoint": cooling_setpoint},
+                    "HVAC Heating": {"Setpoint": heating_setpoint},
+                }
             )
-        self._zone = self._dwelling.envelope.indoor_zone
-        cooler = self._dwelling.get_equipment_by_end_use("HVAC Cooling")
-        self.description = {
-            "weather_file": WEATHER_FILE,
-            "floor_area": self._zone.volume / 2.44,  # 8 ft ceilings
-            "capacity": cooler.capacity_list[-1] / 1000,
-            "rated_power": cooler.capacity_list[-1] * cooler.eir_list[-1] / 1000,
-            "indoor_temperature": self._zone.temperature,
-        }
-        heater = self._dwelling.get_equipment_by_end_use("HVAC Heating")
-        if isinstance(heater, ochre.ASHPHeater):
-            self.description |= {
-                "heating_capacity": heater.capacity_list[-1] / 1000,
-                "rated_heating_power": heater.capacity_list[-1] * heater.eir_list[-1] / 1000,
-                "backup_capacity": heater.er_capacity_rated / 1000,
-            }
-
-    def run_hour(self, setpoint, heating_setpoint=10.0):
-        """Return the temperatures of each step and at the end, and the mean power and cooling in kW."""
-        control = {"HVAC Cooling": {"Setpoint": setpoint}, "HVAC Heating": {"Setpoint": heating_setpoint}}
-        with contextlib.redirect_stdout(sys.stderr):
-            results = [self._dwelling.update(control) for _ in range(STEPS_PER_HOUR)]
-
-        def compute_mean(name):
-            return sum(result.get(name, 0.0) for result in results) / STEPS_PER_HOUR
-
-        return {
-            "temperatures": [result["Temperature - Indoor (C)"] for result in results],
-            "indoor_temperature": self._zone.temperature,
-            "power": compute_mean("HVAC Cooling Electric Power (kW)"),
-            "cooling": compute_mean("HVAC Cooling Delivered (W)") / 1000,
-            "heating_power": compute_mean("HVAC Heating Electric Power (kW)"),
-            "backup_power": max(compute_mean("HVAC Heating ER Power (kW)"), 0.0),  # a part of heating_power
-        }
+            temperatures.append(self._zone.temperature)
+            rows.append(self._read_equipment())
+        return Hour(temperatures, temperatures[-1], *map(fmean, zip(*rows, strict=True)))
 
 
 if __name__ == "__main__":
-    house = House(*sys.argv[1:])
-    print(json.dumps(house.description), flush=True)
-    for line in sys.stdin:
-        print(json.dumps(house.run_hour(*map(float, line.split()))), flush=True)
+    connection = Connection()
+    house = House(connection.request, **connection.request.options)
+    connection.send_message(house.description)
+    while setpoints := connection.receive_setpoints():
+        connection.send_message(house.run_hour(*setpoints))
