@@ -63,7 +63,7 @@ def apply_scaling(config: EnvironmentConfig, fields: list[ObservationField]) -> 
     Buildings heat by default if `fields` has the observations for it, whatever the weather.
     """
     if config.name == BUILDINGS:
-        has_heating = len(fields) == len(ALL_YEAR_OBSERVATION_SCHEMA)
+        has_heating = len(fields) >= len(ALL_YEAR_OBSERVATION_SCHEMA)
         return replace(config, heating=has_heating) if config.heating is None else config
     return replace(
         config,
