@@ -16,7 +16,7 @@ from fleetgrad.learning.factory import create_basis
 from .device import Device, wait_until
 
 _ROUND_SECONDS = 2.0
-_TRAINING_DEVICE_COUNT = 48
+_TRAINING_DEVICE_COUNT = 36
 _PAUSE_REASON = "the study runs a fixed version"
 
 
@@ -36,10 +36,14 @@ class Fleet:
 
     def train_policy(self, controllers: Mapping[str, BuildingController], version_count: int) -> None:
         """Each controller submits under several device names, as a street of such houses would."""
+        sources = [
+            (self.enrol_device(f"{name}-{index}"), controller)
+            for name, controller in controllers.items()
+            for index in range(max(_TRAINING_DEVICE_COUNT // len(controllers), 1))
+        ]
         with contextlib.ExitStack() as stack:
-            for name, controller in controllers.items():
-                for index in range(max(_TRAINING_DEVICE_COUNT // len(controllers), 1)):
-                    stack.enter_context(self.enrol_device(f"{name}-{index}").create_runtime(controller))
+            for device, controller in sources:
+                stack.enter_context(device.create_runtime(controller))
             self._client.resume_training()
             timeout_seconds = 120 + 5 * _ROUND_SECONDS * version_count
             wait_until(
