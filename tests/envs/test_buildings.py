@@ -7,10 +7,10 @@ from scipy.integrate import solve_ivp
 
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig, SimulatorConfig
 from fleetgrad.envs.buildings.bound import solve_optimal_temperatures
+from fleetgrad.envs.buildings.building_types import BUILDING_TYPES
 from fleetgrad.envs.factory import create_task
 from fleetgrad.estimation.building_model.days import Events
 from fleetgrad.estimation.building_model.observations import Observer
-from fleetgrad.estimation.building_model.population import BUILDING_TYPES
 from fleetgrad.estimation.building_model.problem import ControlProblem
 
 TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))

@@ -6,10 +6,11 @@ from typing import ClassVar
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.envs.buildings.building_types import compute_design_load
 from fleetgrad.envs.ranges import Ranges, override_ranges
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.fitting import select_rows
-from fleetgrad.estimation.building_model.population import Buildings, Nameplate, compute_design_load
+from fleetgrad.estimation.building_model.population import Buildings, Nameplate
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 _LOG_UNIFORM_RANGES: Ranges = {

@@ -9,6 +9,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.envs.buildings.building_types import BUILDING_TYPES, draw_buildings
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.nameplate_file import read_nameplates
 from fleetgrad.envs.buildings.simulated_logs import FIRST_LOG_SEED, SimulatedControllers
@@ -19,12 +20,7 @@ from fleetgrad.estimation.building_model import baselines, days
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA, OBSERVATION_SCHEMA
-from fleetgrad.estimation.building_model.population import (
-    BUILDING_TYPES,
-    Buildings,
-    Nameplate,
-    draw_buildings,
-)
+from fleetgrad.estimation.building_model.population import Buildings, Nameplate
 from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem
 from fleetgrad.estimation.day_selection import select_costly_days
 from fleetgrad.estimation.episode_source import Population

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.envs.buildings.building_types import compute_design_load
 from fleetgrad.estimation.building_model.population import (
     DEFAULT_BACKUP_DROOP,
     DUAL_FUEL_LOCKOUT,
@@ -13,7 +14,6 @@ from fleetgrad.estimation.building_model.population import (
     Buildings,
     HomeParameters,
     Nameplate,
-    compute_design_load,
 )
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
