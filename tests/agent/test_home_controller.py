@@ -145,3 +145,10 @@ def test_controller_falls_back_if_the_policy_starts_the_resistance_heater(tmp_pa
         assert controller.fault == expected_fault
     assert controller.activity == DeviceActivity.REFUSING
     assert history[-1].heating == homes.nameplates[0].preferred_temperature
+
+
+def test_home_that_only_cools_does_not_cool_against_its_other_heating(tmp_path):
+    controller = create_controller(
+        tmp_path, schedule=lambda days: np.full((24, 1), -0.4), heating_capacity=0, backup_capacity=0
+    )
+    assert controller.choose_setpoint(None, create_plan(-5), 0, Readings(23, -5, 0)).cooling == 27

@@ -16,6 +16,7 @@ from fleetgrad.policy.heads import MEAN_LIMIT
 from fleetgrad.reports.buildings import ControllerTrace, compare_records
 from fleetgrad.reports.evaluation import evaluate_policy, format_report
 from fleetgrad.reports.fleet_load import FleetLoad, simulate_fleet_load
+from fleetgrad.reports.matched_thermostat import match_thermostat
 from fleetgrad.reports.plots import plot_report
 from fleetgrad.reports.statistics import compare_controllers
 
@@ -140,3 +141,12 @@ def test_plot_is_written_or_refused_with_the_path(report, tmp_path):
     assert imread(tmp_path / "report.png").std() > 0.1
     with pytest.raises(InputError, match=r"report\.doc"):
         plot_report(report, tmp_path / "report.doc")
+
+
+def test_matched_thermostat_of_a_thermostat_is_that_thermostat():
+    task = create_task(load_scenario(Path("scenarios/year.toml")).environment)
+    problem = task.create_problem("evaluation", INDEXES, INDEXES)
+    actions = np.full(problem.days.prices.shape, np.where(problem.days.is_heating, 0.55, 0.45))
+    expected = ControllerTrace(problem, problem.run_schedule(actions))
+    matched = ControllerTrace(problem, match_thermostat(problem, expected)(problem))
+    np.testing.assert_allclose(matched.indoor_temperature, expected.indoor_temperature, atol=0.005)

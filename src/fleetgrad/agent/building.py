@@ -2,7 +2,7 @@
 
 import logging
 import math
-from dataclasses import MISSING, fields, replace
+from dataclasses import replace
 from pathlib import Path
 from typing import get_args
 
@@ -14,11 +14,11 @@ from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
 from fleetgrad.agent.sources import Gradient, TaskSource
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.agent.thermostat import OVERRIDE_RANGE
-from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_inputs import (
     PLAN_RANGES,
     DayPlan,
     Readings,
+    convert_nameplate,
     convert_number,
     convert_plan,
     convert_readings,
@@ -26,12 +26,8 @@ from fleetgrad.estimation.building_inputs import (
 )
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
-from fleetgrad.estimation.building_model.observations import (
-    ALL_YEAR_OBSERVATION_SCHEMA,
-    HOME_OBSERVATION_SCHEMA,
-)
-from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
-from fleetgrad.estimation.day_records import DayRecord, create_days, stack_values
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.day_records import DISABLED_SETPOINT, DayRecord, create_days, stack_values
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.estimation.outcome_check import is_underperforming
 from fleetgrad.estimation.own_building import OwnBuildingTask, Reward
@@ -51,37 +47,10 @@ __all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints"
 _EPISODE_COUNT = 4
 _MAX_FORECAST_ERROR = 20.0  # K from the measured outdoor temperature
 _BALANCE_TEMPERATURE = 15.0  # °C outdoors, below which a building without a forecast or a log heats
-_DISABLED_SETPOINT = 100.0
-"""In °C. The log has this cooling setpoint, or its negative for heating, while the switch excludes it."""
 _RECOVERABLE_FAULTS = (DeviceFault.INVALID_PLAN, DeviceFault.STORAGE)
 """A policy still acts under these, if the day's plan could be completed."""
 
 logger = logging.getLogger(__name__)
-
-
-def _convert_nameplate(nameplate: Nameplate, observation_size: int) -> Nameplate:
-    """Return a validated copy whose values have shape (1,). A fleet that only cools ignores the heating."""
-    is_home_job = observation_size == len(HOME_OBSERVATION_SCHEMA)
-    has_heating, arrays = is_home_job or observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA), {}
-    for field in fields(nameplate):
-        name, value = field.name, getattr(nameplate, field.name)
-        if field.default is MISSING or (has_heating and value is not None):
-            may_be_zero = has_heating and name.endswith(("_capacity", "_price"))
-            values = arrays[name] = np.array(value, np.float64, ndmin=1)
-            if name == "lockout_temperature":
-                if math.isnan(convert_number(value, -100, 15)):
-                    raise InputError(f"nameplate.{name}={value}; expected one number from -100 to 15 °C")
-            elif values.shape != (1,) or not (0 < values[0] < math.inf or (may_be_zero and values[0] == 0)):
-                suffix = ", or 0 without that equipment" * may_be_zero
-                raise InputError(f"nameplate.{name}={value}; expected one positive number{suffix}")
-    if has_heating and not arrays.keys() & {"heating_capacity", "furnace_capacity"}:
-        raise InputError("nameplate.heating_capacity=None; expected a number, which is 0 without a heat pump")
-    if "heating_capacity" in arrays and not arrays.keys() & {"backup_capacity", "furnace_capacity"}:
-        raise InputError(
-            "nameplate.backup_capacity=None; expected a number, which is 0 without a resistance heater"
-        )
-    converted = Nameplate(**arrays)
-    return complete_home_nameplate(converted) if is_home_job or converted.needs_home_model else converted
 
 
 class BuildingController:
@@ -110,7 +79,7 @@ class BuildingController:
         schedule: Schedule | None = None,
     ) -> None:
         self._basis, self._schedule = basis, schedule
-        self._nameplate = _convert_nameplate(nameplate, basis.spec.observation_size)
+        self._nameplate = convert_nameplate(nameplate, basis.spec.observation_size)
         self._has_heating = self._nameplate.heating_capacity is not None
         self._rules = SetpointRules(self._nameplate, min_setpoint, max_setpoint, own_setpoints)
         self._records = DayLog(state_directory, self._nameplate)
@@ -150,7 +119,7 @@ class BuildingController:
         if not isinstance(switch, str) or switch not in get_args(Switch):
             switch = "auto"
             faults.append(DeviceFault.INVALID_SENSOR)
-        switch = self._restrict_switch(switch)
+        panel_switch, switch = switch, self._restrict_switch(switch)
         ratios = (readings.load_ratio, readings.heating_ratio, readings.backup_ratio, readings.furnace_ratio)
         has_override = not math.isnan(convert_number(occupant_setpoint, -math.inf, math.inf))
         if math.isnan(readings.indoor_temperature + sum(ratios)) or (has_override and math.isnan(override)):
@@ -164,7 +133,7 @@ class BuildingController:
                     faults.append(DeviceFault.INVALID_CLOCK)
                 else:
                     hour = time % HOUR_COUNT
-                    faults += self._record_inputs(today, hour, plan, readings, switch)
+                    faults += self._record_inputs(today, hour, plan, readings, panel_switch)
                     may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
                     setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
         except Exception:  # neither a policy, a schedule nor the log may leave the building without setpoints
@@ -181,9 +150,9 @@ class BuildingController:
             setpoints = self._rules.limit_recovery(setpoints, readings.indoor_temperature, previous_setpoint)
         setpoints = self._rules.apply_interlock(setpoints, is_heating, readings.indoor_temperature)
         if today:
-            today.setpoints[hour] = setpoints.cooling if switch in ("auto", "cool") else _DISABLED_SETPOINT
+            today.setpoints[hour] = setpoints.cooling if switch in ("auto", "cool") else DISABLED_SETPOINT
             today.heating_setpoints[hour] = (
-                setpoints.heating if switch in ("auto", "heat") else -_DISABLED_SETPOINT
+                setpoints.heating if switch in ("auto", "heat") else -DISABLED_SETPOINT
             )
             today.is_policy[hour] = self.acting_version is not None if is_free else math.nan
             self._records.save_day(today)
@@ -226,9 +195,7 @@ class BuildingController:
         if today is not self._fitted_day and today.has_plan:
             self._start_day(today)
         is_plan_valid = np.isfinite(list(arrays.values())).all()
-        return [self._model_fault] * bool(self._model_fault) + [DeviceFault.INVALID_PLAN] * (
-            not is_plan_valid
-        )
+        return list(filter(None, (self._model_fault, None if is_plan_valid else DeviceFault.INVALID_PLAN)))
 
     def _start_day(self, today: DayRecord) -> None:
         """Refit the model to the earlier days, and save the best version."""

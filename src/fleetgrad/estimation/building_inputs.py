@@ -1,14 +1,21 @@
-"""What firmware passes to a building's controller. Any value that is not a valid number becomes NaN."""
+"""What firmware passes to a building's controller. An invalid value of a plan or a reading becomes NaN."""
 
 import datetime
 import math
+from dataclasses import MISSING, fields
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.observations import (
+    ALL_YEAR_OBSERVATION_SCHEMA,
+    HOME_OBSERVATION_SCHEMA,
+)
+from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
 
 PLAN_RANGES = {
     "outdoor_temperatures": (-60, 60),
@@ -69,9 +76,34 @@ def convert_number(value: object, low: float, high: float) -> float:
     return values.item() if len(values) == 1 else math.nan
 
 
+def convert_nameplate(nameplate: Nameplate, observation_size: int) -> Nameplate:
+    """Return a validated copy whose values have shape (1,). A fleet that only cools ignores the heating."""
+    is_home_job = observation_size == len(HOME_OBSERVATION_SCHEMA)
+    has_heating, arrays = is_home_job or observation_size == len(ALL_YEAR_OBSERVATION_SCHEMA), {}
+    for field in fields(nameplate):
+        name, value = field.name, getattr(nameplate, field.name)
+        if field.default is MISSING or (has_heating and value is not None):
+            may_be_zero = has_heating and name.endswith(("_capacity", "_price"))
+            values = arrays[name] = np.array(value, np.float64, ndmin=1)
+            if name == "lockout_temperature":
+                if math.isnan(convert_number(value, -100, 15)):
+                    raise InputError(f"nameplate.{name}={value}; expected one number from -100 to 15 °C")
+            elif values.shape != (1,) or not (0 < values[0] < math.inf or (may_be_zero and values[0] == 0)):
+                suffix = ", or 0 without that equipment" * may_be_zero
+                raise InputError(f"nameplate.{name}={value}; expected one positive number{suffix}")
+    if has_heating and not arrays.keys() & {"heating_capacity", "furnace_capacity"}:
+        raise InputError("nameplate.heating_capacity=None; expected a number, which is 0 without a heat pump")
+    if "heating_capacity" in arrays and not arrays.keys() & {"backup_capacity", "furnace_capacity"}:
+        raise InputError(
+            "nameplate.backup_capacity=None; expected a number, which is 0 without a resistance heater"
+        )
+    converted = Nameplate(**arrays)
+    return complete_home_nameplate(converted) if is_home_job or converted.needs_home_model else converted
+
+
 def convert_readings(readings: Readings | None) -> Readings:
-    fields = zip(Readings._fields, _READING_RANGES, strict=True)
-    return Readings(*(convert_number(getattr(readings, name, None), *limits) for name, limits in fields))
+    ranges = zip(Readings._fields, _READING_RANGES, strict=True)
+    return Readings(*(convert_number(getattr(readings, name, None), *limits) for name, limits in ranges))
 
 
 def convert_plan(plan: DayPlan | None) -> dict[str, FloatArray]:

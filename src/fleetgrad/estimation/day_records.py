@@ -15,6 +15,8 @@ from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.thermal import compute_heating_limit
 from fleetgrad.protocol.messages import DeviceFault
 
+DISABLED_SETPOINT = 100.0
+"""In °C. The log has this cooling setpoint, or its negative for heating, while the switch excludes it."""
 _MAX_FILLED_HOUR_COUNT = 3
 
 

@@ -16,14 +16,14 @@ from fleetgrad.estimation.building_model.fitting import (
     TEMPERATURE_STD,
     FittedModels,
     create_nameplate_models,
+    create_prior_covariance,
     fit_models,
-    get_prior_stds,
 )
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.day_records import DayRecord, create_log
 from fleetgrad.protocol.messages import DeviceFault
 
-_ITERATION_COUNT = 12
+_ITERATION_COUNT = 20
 """A real nameplate can be far from its building."""
 _MIN_HOUR_COUNT = 12
 """A day with fewer measurements is not judged."""
@@ -95,7 +95,10 @@ def fit_and_diagnose(nameplate: Nameplate, records: Sequence[DayRecord]) -> Diag
         last.fault = _diagnose_day(last, errors[..., -1], earlier[-1].fault if earlier else None)
         if last.fault:
             return fit_and_diagnose(nameplate, records)
-    distances = np.abs(models.log_parameters - prior.log_parameters)[:, 0] / get_prior_stds(nameplate)
+    distances = (
+        np.abs(models.log_parameters - prior.log_parameters)[:, 0]
+        / create_prior_covariance(nameplate).diagonal() ** 0.5
+    )
     is_plausible = distances.max() <= _MAX_PRIOR_DISTANCE and models.carnot_fraction[0] < 1
     return Diagnosis(
         models, DeviceFault(last.fault or (0 if is_plausible else DeviceFault.IMPLAUSIBLE_MODEL)), errors

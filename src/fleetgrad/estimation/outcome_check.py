@@ -9,7 +9,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_model.home_thermal import compute_available_heating
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH, REFERENCE_FLOOR_AREA
-from fleetgrad.estimation.day_records import DayRecord, create_days, stack_values
+from fleetgrad.estimation.day_records import DISABLED_SETPOINT, DayRecord, create_days, stack_values
 
 _DAY_COUNT = 14
 _MIN_CONTROL_HOUR_COUNT = 24
@@ -60,8 +60,12 @@ def is_underperforming(nameplate: Nameplate, records: Sequence[DayRecord], error
     records, errors = records[-_DAY_COUNT:], errors[..., -_DAY_COUNT:]
     days, temperatures = create_days(records), stack_values(records, "end_temperatures")
     is_policy = np.where(stack_values(records, "fault") > 0, np.nan, stack_values(records, "is_policy"))
-    deviations = np.abs([temperatures, temperatures - errors[0]] - nameplate.preferred_temperature)
-    discomfort = np.maximum(deviations - COMFORT_HALF_WIDTH - _SENSOR_MARGIN, 0) * days.is_occupied
+    deviations = np.array([temperatures, temperatures - errors[0]]) - nameplate.preferred_temperature
+    setpoints = np.where(
+        deviations > 0, *(stack_values(records, name) for name in ("setpoints", "heating_setpoints"))
+    )
+    is_counted = days.is_occupied & (np.abs(setpoints) != DISABLED_SETPOINT)
+    discomfort = np.maximum(np.abs(deviations) - COMFORT_HALF_WIDTH - _SENSOR_MARGIN, 0) * is_counted
     if _exceeds_prediction(discomfort, is_policy, _DISCOMFORT_TOLERANCE):
         return True
     if nameplate.heating_capacity is None or not nameplate.has_staged_backup.item():

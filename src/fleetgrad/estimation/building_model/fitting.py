@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, select_heating_days
 from fleetgrad.estimation.building_model.home_thermal import create_model
 from fleetgrad.estimation.building_model.population import BuildingParameters, HomeParameters, Nameplate
 from fleetgrad.estimation.building_model.thermal import (
@@ -23,9 +23,10 @@ Rows = TypeVar("Rows")
 
 PRIOR_STD = 0.4
 """Of the logarithm of each thermal parameter, around its nameplate value."""
-_HOME_PRIOR_STDS = np.array([0.7, 0.7, 0.7, 0.5, 0.5, 0.6, 0.5, 0.35, 0.2, 0.2, 1.0, 0.4, 0.4, 2.0, 1.5, 1.5])
+_HOME_PRIOR_STDS = np.array([0.7, 0.7, 0.7, 0.5, 0.5, 0.6, 0.5, 0.35, 0.2, 0.2, 1.0, 0.4, 0.4, 0.4, 0.3, 0.3])
 """The same for a home, followed by the fields of `HomeParameters` in the units of `FittedModels`."""
-_TYPICAL_GROUND_CONDUCTANCE = 0.15  # W/K per m² of floor
+_HOME_ESTIMATE_STD = 0.6
+_TYPICAL_GROUND_CONDUCTANCE, _TYPICAL_GAIN = 0.15, 5.0  # W/K and W, per m² of floor
 TEMPERATURE_STD = 0.6  # K
 LOAD_RATIO_STD = 0.12
 """Of the cooling over the rated capacity."""
@@ -59,7 +60,7 @@ class FittedModels(NamedTuple):
     log_parameters: FloatArray
     """The logarithms of the seven thermal fields of `BuildingParameters`, in order.
 
-    A home adds `HomeParameters`: four logarithms of ratios to typical values, offsets in K and gains in W/m².
+    A home adds `HomeParameters`: four logarithms of ratios to typical values, two offsets, three ratios.
     """
     carnot_fraction: FloatArray
 
@@ -83,7 +84,7 @@ class FittedModels(NamedTuple):
             heating_output,
             ground * _TYPICAL_GROUND_CONDUCTANCE * scale,
             *self.log_parameters[11:13],
-            *scale * self.log_parameters[13:],
+            *_TYPICAL_GAIN * scale * self.log_parameters[13:],
         )
 
 
@@ -103,13 +104,21 @@ def create_nameplate_models(nameplate: Nameplate) -> FittedModels:
     capacitance, resistance = nameplate.estimated_capacitance, 1 / nameplate.estimated_heat_loss
     area = nameplate.floor_area
     values = [0.15 * capacitance, 0.85 * capacitance, 100 / area, 1.4 * resistance, 2.5 * resistance]
-    parameters = np.zeros((len(get_prior_stds(nameplate)), len(area)))
+    parameters = np.zeros((len(create_prior_covariance(nameplate)), len(area)))
     parameters[:7] = np.log([*values, area / 40, area / 180])
     return FittedModels(parameters, np.full(len(area), NOMINAL_CARNOT_FRACTION))
 
 
-def get_prior_stds(nameplate: Nameplate) -> FloatArray:
-    return _HOME_PRIOR_STDS if nameplate.is_home else np.full(7, PRIOR_STD)
+def create_prior_covariance(nameplate: Nameplate) -> FloatArray:
+    if not nameplate.is_home:
+        return PRIOR_STD**2 * np.eye(7)
+    covariance = np.diag(_HOME_PRIOR_STDS**2)
+    for indexes in (
+        slice(0, 2),
+        slice(3, 5),
+    ):  # the capacitances share one estimate, and so do the heat losses
+        covariance[indexes, indexes] += _HOME_ESTIMATE_STD**2
+    return covariance
 
 
 def simulate_days(
@@ -141,9 +150,8 @@ class _Replay:
         self._nameplate, self._log = select_rows(nameplate, self._building_indexes), select_rows(log, rows)
         self._measurements = np.array([self._log.indoor_temperatures, self._log.cooling])
         if nameplate.is_home:  # a home that only cools has some other heating, which is not measured
-            self._measurements[
-                ..., (self._nameplate.total_heating_capacity == 0) & (self._log.days.load_signs < 0)
-            ] = np.nan
+            is_cold = select_heating_days(self._nameplate, self._log.days.weather)
+            self._measurements[..., (self._nameplate.total_heating_capacity == 0) & is_cold] = np.nan
         self._start_state = np.array([self._nameplate.preferred_temperature + 1.5] * 2)
 
     def compute_errors(self, models: FittedModels, offsets: FloatArray) -> FloatArray:
@@ -192,7 +200,7 @@ def fit_models(
     The errors of temperature and cooling are in standard deviations, with shape (buildings, 2, hours).
     """
     prior = create_nameplate_models(nameplate)
-    size, variances = len(prior.log_parameters), get_prior_stds(nameplate)[:, None] ** 2
+    size, precision = len(prior.log_parameters), np.linalg.inv(create_prior_covariance(nameplate))
     models = FittedModels(prior.log_parameters.copy(), _fit_carnot_fraction(nameplate, log))
     replay, offsets = _Replay(nameplate, log, size + 1), _DIFFERENCE_STEP * np.eye(size, size + 1, 1)
     for _ in range(iteration_count):
@@ -203,8 +211,8 @@ def fit_models(
         innovations *= (_OUTLIER_RESIDUAL / np.maximum(np.abs(innovations[:, :1]), _OUTLIER_RESIDUAL)) ** 0.5
         residuals = innovations[:, :1]
         jacobian = (residuals - innovations[:, 1:]) / _DIFFERENCE_STEP
-        hessian = jacobian @ jacobian.swapaxes(1, 2) + np.eye(size) / variances
-        prior_gradient = (prior.log_parameters - models.log_parameters).T[..., None] / variances
+        hessian = jacobian @ jacobian.swapaxes(1, 2) + precision
+        prior_gradient = precision @ (prior.log_parameters - models.log_parameters).T[..., None]
         steps = np.linalg.solve(hessian, jacobian @ residuals.swapaxes(1, 2) + prior_gradient)[..., 0].T
         models.log_parameters[:] += steps * _MAX_STEP / np.maximum(np.abs(steps).max(axis=0), _MAX_STEP)
     return models, errors[0]
