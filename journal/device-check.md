@@ -22,3 +22,39 @@ In an honest hour of `murrow.toml`, 88% act on the latest version.
 **A wrong estimate.** To remove the sample's noise, I first corrected each building by the sample's error for the version that it ran. Under `drift` that
 gave -2.22, above perfect foresight. A harmful version's error comes from the buildings that it harms, and it was credited to those that it spares.
 The report now adds the sample's paired gain over the schedule to the schedule's return, and gives the standard error.
+
+## Rating today's plan
+
+**Problem.** Sixteen random logged days missed a policy that harms only days like the coming one. A 1% tolerance against the tuned schedule refused good versions,
+and with a schedule as the only fallback, a house in which the schedule loses to its thermostat had no good choice.
+
+The controller acts today, so it now rates today's own forecast, prices, events and occupancy. A version that is harmless today may act, whatever it would do in another season.
+The tuned schedule is no longer a candidate: it is what made the check refuse, and version 0 imitates it anyway. The best version is still chosen on general days. Choosing it on
+today alone would let a poisoned version replace the good one on a mild day, when all ratings are equal.
+
+`year.toml` with the learner of commit 67e386a, 2 honest hours, all 2,000 buildings: the committed policy has -6.613 and the buildings realize -6.564, which is 1.03 of its gain.
+The ratio exceeds 1 because each building takes the better candidate for its day. 86% to 96% of the hours use the latest version.
+
+Under `subgroup_minority` with 30% adversaries, that learner committed -13.41 after 1.5 hours, and the buildings realized -6.66. On 411 workshops, the poisoned policy has -217.9.
+They realize -8.65 if they hold an honest version (-8.48), and -11.10 if they hold none. Their thermostat has -13.21 and the tuned schedule -10.11, so a device that has only ever seen
+poisoned versions does worse than it would with the schedule as a candidate.
+
+The estimate from a sample uses the closest harmless version as its control variate. The harmful ones stay excluded for the reason above.
+
+## Measurements
+
+The first check of back-up energy compared it with the heat that the heat pump could not supply. In six EnergyPlus houses it fell back on 5 of 168 winter days, all wrongly:
+a thermostat that keeps its heater on until the cycle ends exceeds that prediction under any setpoints. The excess is now estimated from the hours that follow no rise of the setpoint,
+and the tolerance grows with the days since the harm. That left 0 of 168. The fallback's own step of the setpoint also started the heater, so it is now limited like the policy's.
+
+## Without a model
+
+A permanent random holdout would detect everything, at a fixed share of the gain. A trial that only a drop of the returns starts costs less. Measured on 100 training buildings of `year.toml` over 365
+consecutive days, with the tuned schedule as the good policy and the preferred temperature as the fallback:
+
+| Allowance, cap and threshold, in standard deviations | Gain kept under the good policy | Harm left of a constant action 1 | Of a constant -0.15 |
+|---|---|---|---|
+| 1, 3, 4 | 0.88 | 0.15 | 0.26 |
+| 2, 4, 4 | 0.92 | 0.16 | 0.31 |
+| **3, 5, 4** | 0.96 | 0.19 | 0.49 |
+| 3, 5, 6 | 0.98 | 0.20 | 0.57 |
