@@ -128,6 +128,13 @@ def test_thermostat_run_is_reused_only_for_equal_inputs(tmp_path, monkeypatch):
         assert len(list((tmp_path / "cache").iterdir())) == expected_file_count
 
 
+def test_schedule_recovers_gradually_after_an_event(tmp_path):
+    case = create_case(tmp_path)
+    case = replace(case, days=replace(case.days, events=Events(HOURS == 1, np.zeros(1))))
+    run = baselines.run_schedule(case, PrecoolingSchedule(event_action=0.8, night_action=0), day_count=1)
+    assert run.values["heating_setpoint"][1:4, 0] == pytest.approx([18, 18.66, 19.32])
+
+
 def test_errors_name_the_field_or_the_plant(tmp_path):
     with pytest.raises(InputError, match="nigth_action"):
         create_case(tmp_path, STUDY.replace("night_action", "nigth_action"))
