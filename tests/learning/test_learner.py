@@ -110,7 +110,7 @@ def test_versions_before_a_restore_are_not_read():
 
 def test_oversized_block_is_refused_with_its_size():
     basis = create_basis(PolicyConfig(block_count=1), TrackingTask())
-    with pytest.raises(InputError, match=f"block_count=1 gives blocks of {basis.spec.parameter_count}"):
+    with pytest.raises(InputError, match=f"block_size={basis.spec.parameter_count} .*block_count=32"):
         create_learner(LearningConfig(), basis, TrackingTask(), 0)
 
 
