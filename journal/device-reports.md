@@ -30,6 +30,7 @@ The table replaced the separate collection of faults.
 The first version made a scrape wait for those 16 s. A scrape now gets the previous counts after 1 s.
 
 The refusal alert counts online devices only. Over all devices, a version that every online device refuses would at first show as 15%.
+Its limit is 35%. The first guess of 20% was too near an honest fleet, in which 4% to 17% refuse the latest version, depending on the scenario and the weather.
 
 ## Silent devices
 

@@ -110,11 +110,11 @@ groups:
           max by (job) (
             (sum without (activity) (fleetgrad_activity_agents{online="true", activity=~"older_version|refusing"}) >= 3)
             / sum without (activity) (fleetgrad_activity_agents{online="true", activity=~".*_version|refusing"})
-          ) > 0.2
+          ) > 0.35
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: More than 20% of the online devices that checked the latest version refuse it.
+          summary: More than 35% of the online devices that checked the latest version refuse it.
           runbook: docs/runbook.md#fleetgradpolicyrefused
 
       - alert: FleetgradLabelRefusesPolicy
@@ -140,7 +140,9 @@ groups:
           runbook: docs/runbook.md#fleetgradoverloaded
 
       - alert: FleetgradAutomaticRollback
-        expr: min by (job) (fleetgrad_automatic_rollback_age_seconds) < 3600
+        expr: >-
+          min by (job) (fleetgrad_automatic_rollback_age_seconds) < 3600
+          or max by (job) (fleetgrad_paused{cause="automatic_rollback"})
         labels: {severity: critical}
         annotations:
           summary: The learner found that the policy had become worse, and rolled it back.

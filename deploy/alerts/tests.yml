@@ -72,9 +72,10 @@ tests:
       - {series: 'fleetgrad_automatic_rollback_age_seconds{job="fleetgrad-o"}', values: _x1480 0+60x20}
       - {series: 'fleetgrad_coalition_fraction{job="fleetgrad-p"}', values: 0.15x1500}
       - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="latest_version"}', values: 100x1500}
-      - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="older_version"}', values: 0x1460 30x40}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="older_version"}', values: 0x1460 60x40}
       - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="off"}', values: 2800x1500}
       - {series: 'fleetgrad_label_activity_agents{job="fleetgrad-r", label="a", value="b", online="true", activity="refusing"}', values: 5x1500}
+      - {series: 'fleetgrad_paused{job="fleetgrad-s", cause="automatic_rollback"}', values: 1x1500}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
       - {series: 'fleetgrad_disk_sync_seconds{job="fleetgrad-n"}', values: 0.4+0x1500}
@@ -98,6 +99,7 @@ tests:
           - {labels: '{alertname="FleetgradDiskSlow", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradDiskFilling", job="fleetgrad-n"}', value: 1}
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}
+          - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-s"}', value: 1}
           - {labels: '{alertname="FleetgradCoalition", job="fleetgrad-p"}', value: 1}
           - {labels: '{alertname="FleetgradPolicyRefused", job="fleetgrad-q"}', value: 1}
           - {labels: '{alertname="FleetgradLabelRefusesPolicy", job="fleetgrad-r"}', value: 1}

@@ -92,6 +92,17 @@ def test_stop_outlasts_retries_and_a_restart(device, is_revoked, error_number):
     assert not may_act(device)
 
 
+def test_failing_listener_does_not_hide_a_stop(device):
+    def fail_record(*arguments):
+        raise OSError(errno.ENOSPC, "cannot write")
+
+    device.world.commit_entry(create_rollout(0.0))
+    device.record_reply = fail_record
+    with pytest.raises(OSError, match="cannot write"):
+        device.world.run_for(HOUR)
+    assert not may_act(device)
+
+
 def test_rollback_that_was_not_saved_ends_the_saved_lease(device):
     world, device.store.error_number = device.world, errno.ENOSPC
     world.commit_entry(create_rollback(world.archive, 0, ""))

@@ -203,13 +203,13 @@ def test_each_problem_replaces_the_green_state(viewer, changes, expected_label):
 
 
 def test_page_shows_what_devices_act_on(viewer, page):
-    rollout = create_rollout(1.0, latest_version=1, older_version=200, refusing=100, overridden=4)
+    rollout = create_rollout(1.0, latest_version=1, older_version=200, refusing=400, overridden=4)
     viewer.show_dashboard(replace(HEALTHY, rollout=rollout))
     viewer.expect_states("Policy refused")
-    assert f"300 of 1,301 in the fleet, 300 of 301 with site={MARKUP}." in page.inner_text("#notice")
-    assert viewer.read_figure("Acting") == ["1,201", "1,305 may act"]
+    assert f"600 of 1,601 in the fleet, 600 of 601 with site={MARKUP}." in page.inner_text("#notice")
+    assert viewer.read_figure("Acting") == ["1,201", "1,605 may act"]
     cells = page.locator("#activities tr:last-child td").all_inner_texts()
-    assert cells == [f"site {MARKUP}", "305", "1", "200", "100", "4", "0", "0", "0"]
+    assert cells == [f"site {MARKUP}", "605", "1", "200", "400", "4", "0", "0", "0"]
     viewer.show_dashboard(replace(HEALTHY, rollout=create_rollout(0.0, latest_version=7)))
     viewer.expect_states("Not stopped", "Not deployed")
     assert "outside the rollout: 7." in page.inner_text("#notice")

@@ -112,6 +112,9 @@ def test_suspects_are_the_faulty_devices_with_the_right_evidence():
         ("device-48", "1970-01-01T00:02:30Z"),
         ("device-49", None),
     ]
+    commit_request(coordinator, api.SetQuarantine, ["device-0", "device-1"], False, "")
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(2), {})
+    assert (suspects.suspect_count, {a.name for a in suspects.agents}) == (2, {"device-2", "device-3"})
 
 
 def test_device_of_a_mostly_offline_fleet_is_silent_only_after_a_lease():

@@ -13,7 +13,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.monitoring.returns import sample_versions
-from fleetgrad.server.admin.queries.device_queries import answer_device_query, count_devices
+from fleetgrad.server.admin.queries.device_queries import count_devices, list_outcomes, query_devices
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError, open_replica_archive
@@ -67,12 +67,12 @@ def list_reads(archive):
         lambda a: [a.has_version(version) for version in versions],
         lambda a: [a.get_coefficients(version).digest for version in (16, 45, 48)],
         lambda a: answer_log_query(a, api.GetVersion(16)),
-        lambda a: answer_device_query(a, api.ListOutcomes(names[0], 100)),
+        lambda a: list_outcomes(a, names[0], 100),
         Archive.find_rollback_version,
         count_devices,
         sample_versions,
         *(lambda a, query=query: answer_log_query(a, query) for query in log_queries),
-        *(lambda a, query=query: answer_device_query(a, query) for query in device_queries),
+        *(lambda a, query=query: query_devices(a, query) for query in device_queries),
     ]
 
 

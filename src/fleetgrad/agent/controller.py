@@ -167,9 +167,11 @@ class Agent:
         if received is None:
             return
         sent, reply = received
-        self._listener.record_reply(self.identity.name, sent.request, reply, now)
-        self._lease.record_reply(sent.request, reply, sent.sent_time, now)
-        self._apply_lease(now)
+        try:
+            self._listener.record_reply(self.identity.name, sent.request, reply, now)
+        finally:  # a listener that writes to a full disk must not hide a stop
+            self._lease.record_reply(sent.request, reply, sent.sent_time, now)
+            self._apply_lease(now)
         if sent.is_hedge and sent.request.fetch is not None:
             self._follow_hedge(sent, reply, now)
         if isinstance(reply, Refusal):

@@ -5,6 +5,7 @@ import fcntl
 import logging
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import Literal, Self
@@ -89,7 +90,9 @@ class AgentRuntime:
             self._resources = resources.pop_all()
 
     def __enter__(self) -> Self:
-        transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
+        transmissions = []
+        with self._log_failure():
+            transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
         name = f"agent {self._agent.identity.name}"
         self._thread = threading.Thread(target=self._run_agent, args=[transmissions], name=name, daemon=True)
         self._thread.start()
@@ -121,14 +124,19 @@ class AgentRuntime:
 
     def _run_agent(self, first_transmissions: list[Transmission]) -> None:
         while not self._is_stopping.is_set():
-            try:
+            with self._log_failure():
                 while first_transmissions:
                     self._transport.send_request(first_transmissions.pop(0))
                 self._run_iteration()
-            except Exception:
-                # A failing source or listener must not end policy updates.
-                logger.exception("agent name=%r failed, and continues", self._agent.identity.name)
-                self._is_stopping.wait(_ERROR_BACKOFF_SECONDS)
+
+    @contextlib.contextmanager
+    def _log_failure(self) -> Iterator[None]:
+        """A failing source or listener must not end policy updates."""
+        try:
+            yield
+        except Exception:
+            logger.exception("agent name=%r failed, and continues", self._agent.identity.name)
+            self._is_stopping.wait(_ERROR_BACKOFF_SECONDS)
 
     def _run_iteration(self) -> None:
         agent = self._agent

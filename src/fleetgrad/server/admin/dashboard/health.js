@@ -4,7 +4,7 @@ import { formatCount, formatDevices, formatDuration, formatPercent, formatTime }
 
 const MAX_REFUSED_SHARE = 0.1;
 const MAX_COALITION_SHARE = 0.05;
-const MAX_REFUSING_SHARE = 0.2;
+const MAX_REFUSING_SHARE = 0.35;
 const MAX_LABEL_REFUSING_SHARE = 0.5;
 const MIN_REFUSING_COUNT = 3;
 const MAX_SUSPECT_SHARE = 0.02;

@@ -141,7 +141,11 @@ def list_suspects(
     is_evident = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
     is_evident[list(faults)] = True
     scores[is_evident] = np.maximum(scores[is_evident], SUSPECT_SCORE)
-    ranked = _select_highest(scores, is_enrolled & np.isfinite(scores), query.max_count)
+    is_open = is_enrolled & ~np.isin(np.arange(len(scores)), list(quarantined))
+    ranked = _select_highest(scores, is_open & np.isfinite(scores), query.max_count)
+    ranked += _select_highest(
+        scores, is_enrolled & ~is_open & np.isfinite(scores), query.max_count - len(ranked)
+    )
     is_silent = is_enrolled & history.is_silent
     if 0 < 2 * archive.state.active_count < is_enrolled.sum():  # In this fleet, it is normal to be offline.
         is_silent &= np.isin(np.arange(len(scores)), expired_indexes)
@@ -164,7 +168,7 @@ def list_suspects(
 
     return documents.Suspects(
         round_count=history.round_count,
-        suspect_count=int((is_enrolled & (scores >= SUSPECT_SCORE)).sum()),
+        suspect_count=int((is_open & (scores >= SUSPECT_SCORE)).sum()),
         sensor_fault_count=len(faults),
         silent_count=int(is_silent.sum()),
         agents=list(map(describe_suspect, ranked)),
