@@ -1,0 +1,53 @@
+# Homes with staged equipment
+
+**Problem.** In EnergyPlus houses with a resistance heater that starts 2 °F below the setpoint, both the policy and the tuned schedule lost to the thermostat in winter. The model assumed that a setpoint is
+held exactly, and so did the simulated buildings.
+
+## The plants
+
+The simulated homes reproduce it: on their heating days, `year.toml`'s tuned schedule has -9.44 where the thermostat has -7.51, even with the recovery limit below. A schedule tuned for them has -7.09.
+So version 0, which imitated the former, began at -6.87 against the thermostat's -6.23, and now imitates the latter. Tuning on 5,000 days per season from two starts gave the same return as the report's tuning on 800.
+
+A first version of the plant lacked the envelope's loss to outdoors. It showed as a return of -16 beside a cost of 2.4.
+
+## The model, or a rule
+
+Both. The model has the second stage, so that gradients see its cost. But a learned policy cannot be trusted to stay 0.1 K below a cliff whose position the nameplate only guesses, so the controller also limits each
+rise of the setpoint. A limit of only the room's temperature plus a margin was rejected on paper: when the heat pump cannot keep up, the setpoint would follow the room down. A fixed ramp alone is either too slow in mild weather
+or too fast in the cold. The limit is the larger of the two.
+
+In six EnergyPlus houses, the policy of 0.5.0 had -26.8 and -18.4 in the two worst, against their thermostats' -15.4 and -14.3. A first policy of `homes.toml` had -11.4 and -10.6.
+
+## The fit
+
+Next-day temperature error on 12 EnergyPlus logs of 28 days, where the autoregression of `experiments/homes.py` has 0.47 K. These logs were used for tuning.
+
+| Change | Nameplate as it is | Heat loss times 3, capacitance over 3 |
+|---|---|---|
+| Independent priors, 12 steps | 0.40 | 0.66 |
+| A shared error of both capacitances and of both losses | 0.39 | 0.65 |
+| Heat gains in units of 5 W/m² | 0.40 | 0.47, with 8 false faults in 312 days |
+| 20 steps | 0.40 | 0.41, with none |
+
+The prior was the wrong guess. The cause was the limit on each step, which the gains used up while they were in W/m². With whole degrees Fahrenheit and no irradiance, the model has 0.45 K and the autoregression 0.50.
+No real home's log was available.
+
+## Weights
+
+`experiments/home_weights.py` trains a small policy by Adam, and reports on training homes and days. Changes from the thermostat with the same discomfort, in %:
+
+| Event charge, peak charge, discomfort weight, limit | Cost | Event load | Fleet peak | Discomfort, K·h |
+|---|---|---|---|---|
+| 1.25, 12, 0.15, 10, as in `year.toml` | -5.6 | -56 | 0 | 1.9 |
+| 2.5, 12, 0.15, 15 | -4.4 | -71 | +9 | 2.4 |
+| 0.9, 12, 0.15, 10 | -6.0 | -53 | -3 | 2.0 |
+| 1, 6, 0.15, 10 | -6.2 | -62 | +2 | 2.0 |
+| 1.25, 24, 0.15, 10 | -4.8 | -51 | -6 | 2.0 |
+| 1.25, 16, 0.07, 12 | -5.8 | -58 | -4 | 2.8 |
+| **1, 12, 0.1, 14** | -6.7 | -59 | -3 | 2.7 |
+
+These are the heating days of `homes.toml`. Every row met the goals easily on cooling days and in the heat wave.
+
+On `murrow.toml`, a peak charge of 0, 2 and 12 changes the fleet's peak by +39%, +2% and -6%, and in the heat wave by +19%, +5% and -2%. The cost falls by 25%, 22% and 20%. So 12 is the default.
+
+The new default had a trap: under it, a version 0 that imitates the benchmark's abrupt pre-cooling has -14.0, against the thermostat's -4.2. It now imitates a gradual schedule.
