@@ -1,8 +1,11 @@
 """Submitting through an outage of every replica, and through block rotations."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
+from fleetgrad.agent.submitter import select_blocks
+from fleetgrad.protocol.messages import OutcomeCode, RefusalReason, get_active_block
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 
 
@@ -44,3 +47,13 @@ def test_rotation_shorter_than_the_lag_limit_costs_no_slot(delay_seconds):
     world.run_for(4 * HOUR)
     outcome_counts = controller.count_outcomes()
     assert outcome_counts[OutcomeCode.APPLIED] >= max(35, 0.95 * outcome_counts.total())
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@pytest.mark.parametrize("max_version_lag", [20, 60])
+def test_submission_has_the_active_block_however_many_rounds_pause(is_paused, max_version_lag):
+    schedule = SimpleNamespace(rotation_versions=30, window_rounds=12, max_version_lag=max_version_lag)
+    for base_version in range(30, 60):
+        for lag in range(min(max_version_lag, 30) + 1):
+            expected = {get_active_block(base_version + n, 30, SMALL_SPEC.block_count) for n in range(lag + 1)}
+            assert expected <= set(select_blocks(SMALL_SPEC, schedule, base_version, lag, is_paused))

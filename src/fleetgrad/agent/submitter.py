@@ -20,7 +20,6 @@ from fleetgrad.protocol.messages import (
 )
 
 _MAX_RETRANSMISSION_SECONDS = 1800.0
-_EXPECTED_PAUSE_ROUNDS = 3
 _REPEAT_INTERVAL_ROUNDS = 0.25
 _MAX_REPEATING_ROUND_TRIP_ROUNDS = 4
 """On a slower link, a failure is too old to say anything about the coordinator's present state."""
@@ -39,16 +38,16 @@ class GradientRequest:
 def select_blocks(
     spec: PolicySpec, schedule: Schedule, base_version: int, lag: int, is_paused: bool
 ) -> tuple[int, ...]:
-    """Return the two likeliest blocks of a slot `lag` rounds after `base_version` was the head."""
-    expected, *alternatives = (
-        get_active_block(base_version + offset, schedule.rotation_versions, spec.block_count)
-        for offset in (
-            lag,
-            0 if is_paused else max(lag - _EXPECTED_PAUSE_ROUNDS, 0),
-            min(lag + 2 * schedule.window_rounds, schedule.max_version_lag),  # if it misses its slot
-        )
-    )
-    return tuple(sorted({expected, next((block for block in alternatives if block != expected), expected)}))
+    """Return the blocks, at most two, for a slot `lag` rounds after `base_version` was the head.
+
+    Any of those rounds may pause, so the slot has a version from `base_version` to `base_version + lag`.
+    Two blocks cover them all if `lag` is at most `rotation_versions`. Otherwise `is_paused` selects the end.
+    """
+    rotation_versions = schedule.rotation_versions
+    version = base_version if is_paused else max(base_version, base_version + lag - rotation_versions)
+    late_lag = max(lag, min(lag + 2 * schedule.window_rounds, schedule.max_version_lag))  # a missed slot
+    versions = (version, min(version + rotation_versions, base_version + late_lag))
+    return tuple(sorted({get_active_block(v, rotation_versions, spec.block_count) for v in versions}))
 
 
 class Submitter:
