@@ -30,7 +30,10 @@ CASES = {
         "fleet.attack_options={off_rounds=1800, on_rounds=1080}",
     ],
     "abstention": ["hours=6", "fleet.attack=on_off", "fleet.attack_options={off_rounds=240, on_rounds=120}"],
-    "carrier_outage": ["hours=2.5", "fleet.network_outages=[{start_hours=1, duration_hours=1, fraction=0.5}]"],
+    "carrier_outage": [
+        "hours=2.5",
+        "fleet.network_outages=[{start_hours=1, duration_hours=1, fraction=0.5}]",
+    ],
     "half_cut_off": ["hours=6", "fleet.network_outages=[{start_hours=1, fraction=0.5}]"],
     "most_cut_off": ["hours=6", "fleet.network_outages=[{start_hours=1, fraction=0.8, ramp_hours=0.1}]"],
     "slowly_cut_off": ["hours=8", "fleet.network_outages=[{start_hours=1, ramp_hours=5}]"],

@@ -55,5 +55,7 @@ def test_submission_has_the_active_block_however_many_rounds_pause(is_paused, ma
     schedule = SimpleNamespace(rotation_versions=30, window_rounds=12, max_version_lag=max_version_lag)
     for base_version in range(30, 60):
         for lag in range(min(max_version_lag, 30) + 1):
-            expected = {get_active_block(base_version + n, 30, SMALL_SPEC.block_count) for n in range(lag + 1)}
+            expected = {
+                get_active_block(base_version + n, 30, SMALL_SPEC.block_count) for n in range(lag + 1)
+            }
             assert expected <= set(select_blocks(SMALL_SPEC, schedule, base_version, lag, is_paused))

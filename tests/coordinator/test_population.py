@@ -85,9 +85,9 @@ def test_night_commits_without_refusals_if_the_same_agents_stay_online(fleet):
     assert len(fleet.coordinator.learner.last_batch.agent_indexes) == last_round.row_count
 
 
-@pytest.mark.parametrize(("honest_count", "min_share"), [(250, 0.1), (400, 0.7), (600, 0.7)])
-def test_cutting_honest_agents_off_does_not_exceed_the_bound(fleet, honest_count, min_share):
-    assert fleet.run_rounds([honest_count] * 5 * ROUNDS_PER_HOUR) > min_share
+@pytest.mark.parametrize("honest_count", [250, 400, 600])
+def test_cutting_honest_agents_off_does_not_exceed_the_bound(fleet, honest_count):
+    assert fleet.run_rounds([honest_count] * 5 * ROUNDS_PER_HOUR) > 0.7
     assert fleet.violation_count <= 4
 
 

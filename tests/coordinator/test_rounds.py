@@ -5,10 +5,11 @@ from msgspec.structs import replace
 from scipy.stats import binom, chisquare
 
 from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.adversary_bound import compute_adversary_bound
 from fleetgrad.coordinator.entries import Genesis, OperatorPause, Reconfiguration
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import compute_adversary_bound, compute_round
+from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.slots import (
     SlotAssigner,
     SlotSpan,

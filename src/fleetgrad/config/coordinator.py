@@ -8,7 +8,6 @@ from fleetgrad.config.files import Section
 
 # A slot gap of up to twice the window must fit the protocol's one byte.
 WindowRounds = Annotated[int, Meta(ge=1, le=120)]
-# The adversary bound allocates arrays in proportion to the population, in every round.
 AgentCount = Annotated[int, Meta(ge=1, le=10_000_000)]
 
 

@@ -57,9 +57,13 @@ def count_active_agents(committed: CommittedState, forecast: Forecast, row_count
 
 
 def advance_forecast(
-    committed: CommittedState, forecast: Forecast, active_count: int
+    committed: CommittedState, forecast: Forecast, active_count: int, max_rounds: int
 ) -> tuple[int, Forecast]:
-    """Return the next window's length and its forecast, given the `active_count` of the current window."""
+    """Return the next window's length and its forecast, given the `active_count` of the current window.
+
+    Later windows are cut to `max_rounds`, although that moves their slots. Most agents learn of it at their
+    slot in the next window, and the submissions of the others wait for a slot.
+    """
     state, config = committed.state, committed.state.config
     forecast = _update_population(committed, forecast, active_count)
     expected_count = forecast.population
@@ -69,6 +73,9 @@ def advance_forecast(
     if state.version == active_count == 0 and state.window.round_count == choose_first_window_rounds(config):
         next_rounds, later_rounds = state.window.round_count, []  # the short windows await the first agents
     target_rounds = choose_window_rounds(config, expected_count)
+    if forecast.arrival_seconds >= ARRIVAL_SECONDS:
+        max_rounds = max(max_rounds, next_rounds // 2)  # one short round must not multiply the load
+        target_rounds, *later_rounds = (min(count, max_rounds) for count in (target_rounds, *later_rounds))
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
     return next_rounds, replace(forecast, window_rounds=planned_rounds)
 

@@ -1,16 +1,19 @@
 """Closing a round: choose the submissions that count, bound the adversaries, step or pause."""
 
 import hashlib
-import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import bdtrc
 
-from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.adversary_bound import (
+    compute_adversary_bound,
+    compute_min_row_count,
+    compute_required_count,
+    find_max_window_rounds,
+)
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
 from fleetgrad.coordinator.entries import Forecast, Round, Step
@@ -56,21 +59,6 @@ class RoundResult(NamedTuple):
     """None if the round paused before the learner saw it."""
 
 
-def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
-    """Return the count of adversaries with a slot that is exceeded with `bound_failure_probability`.
-
-    It is a share of the population, not of the arrivals: attackers decide how many of them arrive.
-    """
-    adversary_count = math.floor(config.max_adversary_fraction * population + 1e-9)
-    tail_probabilities = bdtrc(np.arange(adversary_count + 1), adversary_count, slot_probability)
-    return int(np.argmax(tail_probabilities <= config.bound_failure_probability))
-
-
-def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> int:
-    """Return how many rows must pass the filter. At least a third of them are then honest."""
-    return max(config.min_accepted_count, adversary_bound + adversary_bound // 2 + 1)
-
-
 def _limit_remaining_agents(
     committed: CommittedState, forecast: Forecast, selection: Selection, slot_probability: float
 ) -> Selection:
@@ -90,7 +78,7 @@ def _limit_remaining_agents(
         return replace(selection, adversary_bound=usual_bound)  # the adversaries alone may be the fleet
     if 2 * remaining_bound < len(rows) or not has_other_agents:
         return replace(selection, adversary_bound=max(bound, min(remaining_bound, (len(rows) - 1) // 2)))
-    excess_count = min(len(remaining_rows) - bound, len(rows) - _compute_min_row_count(state.config, bound))
+    excess_count = min(len(remaining_rows) - bound, len(rows) - compute_min_row_count(state.config, bound))
     excess = _sample_rows(remaining_rows, max(excess_count, 0))
     excess_agents = {row.agent_index for row in excess}
     kept_rows = [row for row in rows if row.agent_index not in excess_agents]
@@ -101,10 +89,6 @@ def _sample_rows(rows: list[Candidate], count: int) -> list[Candidate]:
     """Draw `count` rows, with a seed that only those who see every submission can predict."""
     generator = np.random.default_rng(list(hashlib.blake2b(b"".join(row.digest for row in rows)).digest()))
     return [rows[index] for index in generator.choice(len(rows), count, replace=False)]
-
-
-def _compute_min_row_count(config: CoordinatorConfig, adversary_bound: int) -> int:
-    return max(2 * adversary_bound + 1, config.min_accepted_count)
 
 
 def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
@@ -164,7 +148,7 @@ def create_gradient_batch(spec: PolicySpec, selection: Selection) -> GradientBat
 
 
 def _find_shortage_before_filter(state: State, selection: Selection) -> str:
-    required_count = _compute_min_row_count(state.config, selection.adversary_bound)
+    required_count = compute_min_row_count(state.config, selection.adversary_bound)
     if len(selection.rows) < required_count:
         return f"too_few_agents: {len(selection.rows)} submitted, {required_count} required"
     return ""
@@ -224,7 +208,10 @@ def compute_round(
     active_count, next_window_rounds, forecast = state.active_count, 0, read_forecast(committed)
     if state.round_index == state.window.last_round:
         active_count = count_active_agents(committed, forecast, row_count)
-        next_window_rounds, forecast = advance_forecast(committed, forecast, active_count)
+        # The last round shows an outage that began too late in the window to lower its count much.
+        counts = (active_count, round(row_count / state.slot_span.slot_probability))
+        max_rounds = min(find_max_window_rounds(state.config, forecast.population, n) for n in counts)
+        next_window_rounds, forecast = advance_forecast(committed, forecast, active_count, max_rounds)
     body = Round(
         round_index=state.round_index,
         step=step,

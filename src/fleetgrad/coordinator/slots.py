@@ -1,7 +1,7 @@
 """Slots: the one round per window in which an agent's submission can count.
 
 A keyed hash draws the slot anew for every window, so attackers can neither flood a round nor synchronize.
-Window lengths are committed in advance, so a slot that an agent is working towards never moves.
+Window lengths are committed in advance, so an announced slot moves only if rounds would otherwise pause.
 """
 
 import hashlib
