@@ -21,7 +21,9 @@ from fleetgrad.protocol.messages import (
 
 _MAX_RETRANSMISSION_SECONDS = 1800.0
 _REPEAT_INTERVAL_ROUNDS = 0.25
-_MAX_REPEATING_ROUND_TRIP_ROUNDS = 4
+_HEDGE_ARRIVAL_ROUNDS = 0.55
+"""After the scheduled close, while a round that lacks rows still waits for them."""
+_MAX_REPEATING_ROUND_TRIP_ROUNDS = 6
 """On a slower link, a failure is too old to say anything about the coordinator's present state."""
 
 
@@ -65,11 +67,12 @@ class Submitter:
         self._previous_head = (0, 0)
         """The version and the head round of the last gradient's policy."""
         self._newest_sequence = 0
-        self._repeat_time = self._repeat_end_time = math.inf
+        self._repeat_time = self._repeat_end_time = self._hedge_time = math.inf
 
     @property
     def next_repeat_time(self) -> float:
-        return max(self._repeat_time, self._link.first_failure_time, self._link.refusal_end_time)
+        start_time = min(self._link.first_failure_time, self._hedge_time)
+        return max(self._repeat_time, start_time, self._link.refusal_end_time)
 
     @property
     def next_gradient_time(self) -> float:
@@ -103,24 +106,31 @@ class Submitter:
             request.policy.version, gradients, request.slot_round, query_time
         )
         round_seconds, round_trip_seconds = self._planner.round_seconds, self._link.round_trip_seconds or 0.0
-        self._newest_sequence, self._repeat_time = submission.sequence, math.inf
+        self._newest_sequence = submission.sequence
+        self._repeat_time = self._hedge_time = math.inf
         if round_trip_seconds < _MAX_REPEATING_ROUND_TRIP_ROUNDS * round_seconds:
             last_send_time = self._planner.estimate_close_time(request.slot_round) - round_trip_seconds / 2
             self._repeat_time = last_send_time - _REPEAT_INTERVAL_ROUNDS * round_seconds
             self._repeat_end_time = last_send_time + ROW_WAIT_ROUNDS * round_seconds
+            if round_trip_seconds > round_seconds:
+                self._hedge_time = last_send_time + _HEDGE_ARRIVAL_ROUNDS * round_seconds
         return submission
 
     def repeat_due_submission(self, now: float) -> None:
         """While requests fail, repeat the newest submission around its slot, regardless of the backoff.
 
-        A coordinator that returns from an outage then has the rows for a round within seconds.
+        A coordinator that returns from an outage then has the rows for a round within seconds. If the round
+        trip exceeds a round, no failure shows in time, so the hedge is delayed to serve as such a repeat.
         """
         if now < self.next_repeat_time:
             return
-        item, self._repeat_time = self._outbox.items.get(self._newest_sequence), math.inf
+        item = self._outbox.items.get(self._newest_sequence)
+        self._repeat_time = self._hedge_time = math.inf
         if item is not None and item.target_round is not None and now <= self._repeat_end_time:
             self._repeat_time = now + _REPEAT_INTERVAL_ROUNDS * self._planner.round_seconds
-            if item.last_sent_time < now:
+            if now < self._link.first_failure_time:
+                self._sender.hedge_submission(item.submission, now)
+            elif item.last_sent_time < now:
                 self._sender.repeat_submission(item.submission, now)
 
     def send_due_submissions(self, now: float) -> None:
@@ -132,7 +142,7 @@ class Submitter:
             if not self._sender.send_submission(item.submission, now):
                 item.send_time = now + BUDGET_RETRY_SECONDS
                 continue
-            if self._is_last_attempt_for_slot(item, now):
+            if self._hedge_time == math.inf and self._is_last_attempt_for_slot(item, now):
                 self._sender.hedge_submission(item.submission, now)
             # The link's backoff does not cover a path that loses only large datagrams.
             backoff_factor = 2 ** min(max(item.unanswered_count - 1, 0), 12)
