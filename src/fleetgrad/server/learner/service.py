@@ -28,8 +28,12 @@ from fleetgrad.server.learner.worker import StepWorker
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
 
+MAX_STANDBY_ROUND_SHARE = 0.5
+"""A standby prepares every step that takes less than this share of a round, so a takeover does not wait."""
 STANDBY_DUTY_CYCLE = 0.1
-"""The share of its time in which a standby prepares steps, so that a takeover does not wait for that."""
+"""The share of its time that it spends on longer preparations, as on a scaled clock."""
+PREPARATION_DELAY_SHARE = 0.03
+"""Of a round. In this time after a close, the archiver and the acknowledgements have all cores."""
 MIN_STEP_TIMEOUT_SECONDS = 30.0
 APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
@@ -110,14 +114,21 @@ class LearnerService:
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
             remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
             if remaining_seconds > 0:
-                is_affordable = worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
-                if election.is_leader or is_affordable:
+                if self._is_preparation_due(election, remaining_seconds):
                     worker.start_preparation(follower.state)
                 await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
             elif _may_commit(election):
                 await self._close_round(election, worker)
             else:
                 await asyncio.sleep(2 * POLL_SECONDS)
+
+    def _is_preparation_due(self, election: Election, remaining_seconds: float) -> bool:
+        round_seconds = get_round_wall_seconds(self._follower.state)
+        return remaining_seconds < (1 - PREPARATION_DELAY_SHARE) * round_seconds and (
+            election.is_leader
+            or self._worker.last_preparation_seconds < MAX_STANDBY_ROUND_SHARE * round_seconds
+            or self._worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
+        )
 
     @property
     def _step_timeout_seconds(self) -> float:

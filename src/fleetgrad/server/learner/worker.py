@@ -62,8 +62,8 @@ class StepWorker:
         self._learner = _GuardedLearner(learner)
         self._executor = ThreadPoolExecutor(1, "step")
         self._preparation: asyncio.Future[None] | None = None
-        self._preparation_start_time = self._last_preparation_seconds = 0.0
-        self._prepared_key: tuple[int, int] | None = None
+        self._preparation_start_time = self.last_preparation_seconds = 0.0
+        self._prepared_key: tuple[int, int, int] | None = None
 
     @property
     def preparation_seconds(self) -> float:
@@ -74,7 +74,7 @@ class StepWorker:
     @property
     def preparation_duty_cycle(self) -> float:
         """The share of the time since the last preparation began that it took."""
-        return self._last_preparation_seconds / (time.monotonic() - self._preparation_start_time)
+        return self.last_preparation_seconds / (time.monotonic() - self._preparation_start_time)
 
     def start_preparation(self, state: State) -> None:
         """Start the work that needs no gradients, unless it is running or done for `state`."""
@@ -82,14 +82,14 @@ class StepWorker:
             if not self._preparation.done():
                 return
             self._preparation.result()
-        if (key := (state.round_index, state.version)) != self._prepared_key:
+        if (key := (state.round_index, state.version, state.job_index)) != self._prepared_key:
             self._prepared_key, self._preparation_start_time = key, time.monotonic()
             self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
 
     def _prepare_step(self) -> None:
         self._archive.refresh_state()
         self._learner.prepare_step(create_step_context(self._archive))
-        self._last_preparation_seconds = time.monotonic() - self._preparation_start_time
+        self.last_preparation_seconds = time.monotonic() - self._preparation_start_time
 
     def create_commit(self) -> RoundCommit:
         return commit_round(self._archive, self._learner)
