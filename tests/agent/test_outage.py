@@ -59,3 +59,12 @@ def test_submission_has_the_active_block_however_many_rounds_pause(is_paused, ma
                 get_active_block(base_version + n, 30, SMALL_SPEC.block_count) for n in range(lag + 1)
             }
             assert expected <= set(select_blocks(SMALL_SPEC, schedule, base_version, lag, is_paused))
+
+
+def test_agent_that_connects_while_its_round_waits_for_rows_submits_at_once():
+    world = World(SMALL_SPEC, min_window_rounds=1, max_window_rounds=1)
+    world.run_for(31)
+    for gateway in world.gateways:
+        gateway.round_close_time = world.now - 0.1
+    controller = Controller(world, delay_seconds=0.05)
+    assert world.run_until(lambda: list_submission_times(controller, 0), 28, 0.1) < 2

@@ -77,7 +77,14 @@ class Submitter:
     @property
     def next_gradient_time(self) -> float:
         deadline = self._planner.next_submission
-        return deadline.last_time if deadline.slot_round == self._deferred_round else deadline.due_time
+        return deadline.last_time if deadline.slot_round == self._deferred_round else self._due_time
+
+    @property
+    def _due_time(self) -> float:
+        """At once if the agent connected during its slot's round, which may be waiting for rows."""
+        deadline = self._planner.next_submission
+        has_final_policy = self._sync.head_round == deadline.slot_round == self._planner.next_fetch.slot_round
+        return -math.inf if has_final_policy else deadline.due_time
 
     @property
     def next_send_time(self) -> float:
@@ -87,7 +94,7 @@ class Submitter:
 
     def request_due_gradient(self, now: float) -> GradientRequest | None:
         deadline = self._planner.next_submission
-        if now < deadline.due_time:
+        if now < self._due_time:
             return None
         request = self._create_gradient_request(deadline.slot_round, now)
         if request is None and now < deadline.last_time:
