@@ -16,8 +16,9 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.bench.testbed.clients import ClientGroup, enrol_identities
+
+from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
 from fleetgrad.server.admin_client import AdminClient

@@ -317,3 +317,21 @@ def test_learner_that_leads_again_awaits_a_gateway_that_timed_out_in_its_last_te
 
     monkeypatch.setattr(candidates, "fetch_candidates", fetch_candidates)
     asyncio.run(run_test())
+
+
+def test_standby_prepares_every_step_that_takes_under_half_a_round(tmp_path):
+    replica, prepared_rounds = Replica(tmp_path / "archive.sqlite", round_seconds=2), []
+    replica.election.is_leader = False
+    replica.learner.prepare_step = lambda context: (
+        time.sleep(0.3) or prepared_rounds.append(context.round_index)
+    )
+
+    async def follow_leader():
+        async with run_in_background(
+            replica._follower.poll_archive(), replica._service.close_rounds(replica.election)
+        ):
+            await await_condition(lambda: prepared_rounds)
+            replica.coordinator.close_round()
+            await asyncio.wait_for(await_condition(lambda: prepared_rounds == [0, 1]), 2.5)
+
+    asyncio.run(follow_leader())

@@ -34,6 +34,10 @@ def run_round_benchmark(
         "p99_seconds": float(np.quantile(delays, 0.99)),
         "median_seconds": float(np.median(delays)),
         "max_seconds": max(delays),
+        "median_entry_seconds": float(
+            np.median([r.entry_unix_time - r.close_unix_time for r in measurement.rounds])
+        ),
+        "min_seconds": min(delays),
         "unacknowledged_count": decision_count - len(delays),
         "submissions_per_round": len(delays) / len(measurement.rounds),
         "submissions_per_second": len(delays) / measurement.seconds,

@@ -5,13 +5,13 @@ It is computed after the step, and no step reads it. journal/suspects.md compare
 
 import math
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, process_row_chunks
+from fleetgrad.arrays import FloatArray, IntArray, process_row_chunks
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import StepResult
@@ -117,20 +117,20 @@ def encode_diagnosis(
     """`result` is the learner's answer to `rows`, with its `rows` set, or None if they stay undecided."""
     if not decisions:
         return b""
-    decisions = sorted(decisions, key=lambda decision: _get_key(decision[0]))
+    keys = _create_keys(candidate for candidate, _ in decisions)
+    order = keys.argsort()
     statistics = np.full((len(decisions), len(STATISTIC_NAMES)), _ABSENT, np.int8)
     row_scores = np.full(len(decisions), np.nan)
     if result is not None and result.rows is not None:
-        keys = np.array([_get_key(candidate) for candidate, _ in decisions])
-        record_indexes = keys.searchsorted(list(map(_get_key, rows)))
+        record_indexes = keys[order].searchsorted(_create_keys(rows))
         values = compute_row_statistics(result.rows).clip(-_MAX_STATISTIC, _MAX_STATISTIC)
         statistics[record_indexes] = np.rint(values / _STATISTIC_STEP)
         row_scores[record_indexes] = np.nan if result.scores is None else result.scores
     rules = {"": 0}
     rule_indexes, scores = np.zeros(len(decisions), np.uint8), np.full(len(decisions), np.nan)
-    for index, (candidate, code) in enumerate(decisions):
-        if code == OutcomeCode.APPLIED:
-            continue
+    codes = np.frombuffer(bytes([code for _, code in decisions]), np.uint8)
+    for index in np.flatnonzero(codes[order] != OutcomeCode.APPLIED).tolist():
+        candidate, code = decisions[order[index]]
         if result is None or statistics[index, 0] == _ABSENT:
             refusal = _explain_refusal(state, candidate, code)
         else:
@@ -140,11 +140,11 @@ def encode_diagnosis(
         rule_indexes[index], scores[index] = rules.setdefault(refusal.rule, len(rules)), refusal.score
     encoded_scores = scores.clip(0, float(np.finfo(np.float16).max)).astype("<f2").tobytes()
     diagnosis = Diagnosis(list(rules), rule_indexes.tobytes(), encoded_scores, statistics.T.tobytes())
-    return zlib.compress(msgspec.msgpack.encode(diagnosis))
+    return zlib.compress(msgspec.msgpack.encode(diagnosis), zlib.Z_BEST_SPEED)
 
 
-def _get_key(candidate: Candidate) -> int:
-    return candidate.agent_index << 32 | candidate.sequence
+def _create_keys(candidates: Iterable[Candidate]) -> IntArray:
+    return np.array([candidate.agent_index << 32 | candidate.sequence for candidate in candidates], np.int64)
 
 
 def decode_diagnosis(data: bytes) -> Diagnosis | None:

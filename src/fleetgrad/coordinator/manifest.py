@@ -29,11 +29,14 @@ _RECORD = np.dtype(
 )
 
 
-def encode_manifest(records: Iterable[ManifestRecord]) -> bytes:
-    """Sort by key, delta-code the agent indexes and compress byte planes: about 13 bytes per record."""
-    table = np.array([tuple(record) for record in sorted(records)], _RECORD)
+def encode_manifest(records: Iterable[tuple[int, int, int, bytes, int]]) -> bytes:
+    """Sort by key, delta-code the agent indexes and compress byte planes: about 13 bytes per record.
+
+    Each record has the fields of `ManifestRecord`.
+    """
+    table = np.array(sorted(map(tuple, records)), _RECORD)
     table["agent_index"][1:] = np.diff(table["agent_index"])
-    return zlib.compress(table.view(np.uint8).reshape(-1, _RECORD.itemsize).T.tobytes())
+    return zlib.compress(table.view(np.uint8).reshape(-1, _RECORD.itemsize).T.tobytes(), zlib.Z_BEST_SPEED)
 
 
 def decode_manifest_table(data: bytes) -> np.ndarray[tuple[int], np.dtype[np.void]]:

@@ -17,7 +17,7 @@ from fleetgrad.coordinator.adversary_bound import (
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
 from fleetgrad.coordinator.entries import Forecast, Round, Step
-from fleetgrad.coordinator.manifest import ManifestRecord, encode_manifest
+from fleetgrad.coordinator.manifest import encode_manifest
 from fleetgrad.coordinator.pauses import get_lasting_pause_reason
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate
 from fleetgrad.coordinator.population import (
@@ -103,16 +103,17 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
     rows: dict[int, Candidate] = {}
     stale: list[Candidate] = []
     stale_counts: Counter[int] = Counter()
+    version, min_base_version = state.version, state.min_base_version
     for key in undecided_keys:
         candidate = by_key[key]
         agent_index = candidate.agent_index
-        if agent_index in revoked or candidate.base_version > state.version:
+        if agent_index in revoked or candidate.base_version > version:
             continue
-        if agent_index in rows and candidate.base_version >= state.min_base_version:
+        is_within_lag = candidate.base_version >= min_base_version
+        if is_within_lag and agent_index in rows:
             continue  # it has a later slot, in which another block may be active
-        is_usable = candidate.base_version >= state.min_base_version and candidate.gradient
-        if is_usable and agent_index not in quarantined:
-            rows.setdefault(agent_index, candidate)
+        if is_within_lag and candidate.gradient and agent_index not in quarantined:
+            rows[agent_index] = candidate
         elif stale_counts[agent_index] < MAX_PENDING_PER_AGENT:
             stale_counts[agent_index] += 1
             stale.append(candidate)
@@ -216,7 +217,7 @@ def compute_round(
         round_index=state.round_index,
         step=step,
         manifest=encode_manifest(
-            ManifestRecord(c.agent_index, c.sequence, c.base_version, c.digest, code) for c, code in decisions
+            (c.agent_index, c.sequence, c.base_version, c.digest, code) for c, code in decisions
         ),
         pause_reason=pause_reason,
         consumes_slots=consumes_slots,
