@@ -1,6 +1,6 @@
 """Measures how late versions are when other agents replace the whole online fleet, several times.
 
-    python experiments/reconnection_storms.py CLUSTER_DIRECTORY ONLINE_COUNT STORM_COUNT
+    python experiments/reconnection_storms.py DIRECTORY ONLINE_COUNT STORM_COUNT MACHINE_INDEX MACHINE_COUNT
 
 Create the cluster as for `fleetgrad bench scale --directory`. The first storm begins 16 s before a round is
 due, and each later one 2 s closer: few of the departing agents have then submitted. Meanwhile, 500 hostile
@@ -43,10 +43,12 @@ def read_rounds(client, first_index):
 class AlignedClient(AdminClient):
     """Delays the fleet's start, which follows its first read of the policy, to 18 s before a close."""
 
-    first_index = 0
+    first_index = enrolled_count = 0
 
     def get_coefficients(self):
         if not AlignedClient.first_index:
+            while self.get_status().enrolled_count < self.enrolled_count:  # other machines still enrol
+                time.sleep(0.2)
             AlignedClient.first_index = self.get_head_index()
             while not (entries := read_rounds(self, self.first_index)):
                 time.sleep(1)
@@ -64,11 +66,15 @@ def send_flood(directory, seconds):
 
 
 def main():
-    directory, online_count, storm_count = Path(sys.argv[1]), *map(int, sys.argv[2:])
+    directory, online_count, storm_count, machine_index, machine_count = (
+        Path(sys.argv[1]),
+        *map(int, sys.argv[2:]),
+    )
     seconds = STORM_INTERVAL_SECONDS * (storm_count + 1) - 30
+    AlignedClient.enrolled_count = online_count * (storm_count + 1)
     overrides = [
         f"hours={seconds / 3600}",
-        f"fleet={{enrolled_count={online_count * (storm_count + 1)}, online_count={online_count}}}",
+        f"fleet={{enrolled_count={AlignedClient.enrolled_count}, online_count={online_count}}}",
         "fleet.attack=none",
         "fleet.adversary_fraction=0",
         "fleet.availability_model=reconnection_storms:Cohorts",
@@ -81,9 +87,11 @@ def main():
         load_scenario(None, overrides),
         directory,
         worker_count=os.cpu_count() - 1,
+        machine_index=machine_index,
+        machine_count=machine_count,
         allows_real_devices=True,
         trainer_type=PrecomputedTrainer,
-        report_progress=lambda _: None if flood.pid else flood.start(),
+        report_progress=lambda _: None if flood.pid or machine_index else flood.start(),
     )
     for previous, entry in pairwise(read_rounds(AdminClient(directory), AlignedClient.first_index)):
         body, delay_seconds = (

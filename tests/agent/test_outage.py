@@ -68,3 +68,10 @@ def test_agent_that_connects_while_its_round_waits_for_rows_submits_at_once():
         gateway.round_close_time = world.now - 0.1
     controller = Controller(world, delay_seconds=0.05)
     assert world.run_until(lambda: list_submission_times(controller, 0), 28, 0.1) < 2
+
+
+def test_agent_whose_first_reply_is_late_for_the_close_still_submits():
+    world = World(SMALL_SPEC, min_window_rounds=1, max_window_rounds=1)
+    world.run_for(50)
+    controller = Controller(world, delay_seconds=4, jitter=0)
+    assert world.run_until(lambda: list_submission_times(controller, 0), 60, 0.1) < 9.5

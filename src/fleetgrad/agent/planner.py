@@ -10,7 +10,7 @@ from bisect import bisect_right
 from typing import NamedTuple
 
 from fleetgrad.agent.link import Link
-from fleetgrad.protocol.messages import Schedule
+from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS, Schedule
 
 # In rounds. Each leaves time for one retransmission on a fast link.
 _SUBMIT_MARGIN = 0.2
@@ -97,6 +97,11 @@ class SlotPlanner:
         min_lead = delay + self._compute_seconds
         lead = min_lead + 2 * deviation + (_SUBMIT_MARGIN + self._jitter) * self.round_seconds
         self.next_submission = self._find_deadline(self._submitted_round, lead, min_lead, now)
+        open_round = self.schedule.round_index
+        last_time = self._close_time + ROW_WAIT_ROUNDS * self.round_seconds - min_lead
+        if self.schedule.slot_rounds[0] == open_round > self._submitted_round and now <= last_time:
+            # If the reply came too late for the close, so may many others have, and the round then waits.
+            self.next_submission = SlotDeadline(open_round, self._close_time - lead, last_time)
         lead += 2 * delay + 2 * deviation + _FETCH_MARGIN * self.round_seconds
         # A policy that is fetched too early is stale in the slot. Give up margin instead, while there is any.
         max_lead = (self.schedule.max_version_lag + 1) * self.round_seconds + delay - deviation

@@ -13,8 +13,9 @@ import aiohttp
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State
-from fleetgrad.server.gateway.peer_api import CandidateQuery
-from fleetgrad.server.learner.candidates import FETCH_ERRORS, fetch_candidates
+from fleetgrad.server.connections import fetch_document
+from fleetgrad.server.gateway.peer_api import STATUS_PATH, CandidateQuery, GatewayStatus
+from fleetgrad.server.learner.candidates import FETCH_ERRORS, MAX_WAIT_SECONDS, fetch_candidates
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.archive import Archive
 
@@ -70,6 +71,8 @@ class PendingMirror:
                         session, url, CandidateQuery(None, state.active_block)
                     )
                     response_seconds = time.monotonic() - start_time
+            else:  # The connection stays open, so that the next pull needs no TLS handshake.
+                await fetch_document(session, url + STATUS_PATH, GatewayStatus, MAX_WAIT_SECONDS)
             self.add_candidates(state.active_block, candidates)
             interval_seconds = max(get_round_wall_seconds(state) / _POLLS_PER_ROUND, _MIN_INTERVAL_SECONDS)
             # One slow response is no sign of load: it may have spanned a pause of either process.

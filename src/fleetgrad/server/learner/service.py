@@ -39,7 +39,7 @@ APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
 LATE_WAIT_SHARE = 0.1
 """Of a round: how much longer late gateways are awaited if the round would pause without them."""
-_ROW_POLLS_PER_ROUND = 30
+_ROW_POLLS_PER_ROUND = 120
 _MIN_ROW_POLL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
