@@ -43,12 +43,14 @@ def select_blocks(
     """Return the blocks, at most two, for a slot `lag` rounds after `base_version` was the head.
 
     Any of those rounds may pause, so the slot has a version from `base_version` to `base_version + lag`.
-    Two blocks cover them all if `lag` is at most `rotation_versions`. Otherwise `is_paused` selects the end.
+    Two blocks cover them all if `lag` is at most `rotation_versions`, and often a missed slot too.
+    Otherwise `is_paused` selects the end that they cover.
     """
     rotation_versions = schedule.rotation_versions
-    version = base_version if is_paused else max(base_version, base_version + lag - rotation_versions)
-    late_lag = max(lag, min(lag + 2 * schedule.window_rounds, schedule.max_version_lag))  # a missed slot
-    versions = (version, min(version + rotation_versions, base_version + late_lag))
+    late_lag = min(lag + 2 * schedule.window_rounds, schedule.max_version_lag)
+    versions = (base_version, base_version + min(late_lag, rotation_versions))
+    if lag > rotation_versions and not is_paused:
+        versions = (base_version + lag - rotation_versions // 2, base_version + lag)
     return tuple(sorted({get_active_block(v, rotation_versions, spec.block_count) for v in versions}))
 
 
