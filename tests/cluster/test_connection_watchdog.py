@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from fleetgrad.server.supervisor import watchdog
-from fleetgrad.server.supervisor.reports import ProcessReport, ReplicaReport
+from fleetgrad.server.supervisor.reports import EtcdRole, ProcessReport, ReplicaReport
 
 
 @pytest.mark.parametrize(
@@ -32,3 +32,16 @@ def test_member_restarts_once_and_only_for_stale_connections(
             restart_times.append(now)
             connection_watchdog.reset_connections()
     assert restart_times == expected_restart_times
+
+
+@pytest.mark.parametrize(("first_blocked_second", "expected_restart_time"), [(11, 41), (60, 64)])
+def test_member_that_returns_to_a_leader_restarts_sooner(
+    monkeypatch, first_blocked_second, expected_restart_time
+):
+    connection_watchdog = watchdog.ConnectionWatchdog(2, timeout_seconds=3)
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
+    leader = ReplicaReport("b", None, etcd_role=EtcdRole.LEADER, processes={"etcd": ProcessReport(1, 1)})
+    for now in range(1, 300):
+        if connection_watchdog.detect_stall(now >= first_blocked_second, [] if 10 <= now < 40 else [leader]):
+            break
+    assert now == expected_restart_time

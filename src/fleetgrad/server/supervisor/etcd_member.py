@@ -135,8 +135,8 @@ class EtcdMember:
         was_running = self._process.is_running
         await self._update_marker(peers)
         await self._stop_if_stalled(peers)
-        is_leaderless = status is not None and not status.leader
-        if self._process.is_running and self._connection_watchdog.detect_stall(is_leaderless, peers):
+        is_blocked = await self._is_blocked(status)
+        if self._process.is_running and self._connection_watchdog.detect_stall(is_blocked, peers):
             logger.warning("stopping etcd: its connections have not recovered from a partition")
             await self._process.stop(timeout_seconds=0)  # A graceful exit waits for requests that cannot end.
             self._mark_stopped()
@@ -155,6 +155,20 @@ class EtcdMember:
         if self.report.is_verified_voter:
             await restore_peer_urls(self._etcd, self._config, peers)
         return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
+
+    async def _is_blocked(self, status: MemberStatus | None) -> bool:
+        """Return whether the member cannot commit. After a partition, only a write shows that."""
+        if (
+            status
+            and status.leader
+            and not status.is_learner
+            and self._connection_watchdog.is_partition_recent
+        ):
+            try:
+                await self._etcd.confirm_revision(2 * self._config.election_timeout_ms / 1000)
+            except EtcdError:
+                return True
+        return status is not None and not status.leader
 
     async def _find_stall(self, status: MemberStatus) -> str:
         """Return why a verified voter cannot append or apply entries, or an empty string."""

@@ -11,6 +11,8 @@ _MAX_FAILURE_COUNT = 2
 _STALL_TIMEOUT_SECONDS = 15.0
 _MAX_ARCHIVE_DELAY_SECONDS = 3.0
 _MIN_PARTITION_SECONDS = 5.0
+_REJOIN_SHARE = 0.2
+"""Of the timeout, for a member that returns from a partition to peers that have a leader."""
 _MAX_RETRANSMISSION_SECONDS = 120.0
 """Linux's limit on the retransmission timeout of TCP."""
 
@@ -34,10 +36,11 @@ class ArchiveWatchdog:
 
 
 class ConnectionWatchdog:
-    """Notices that a member has no leader because its TCP connections have not recovered from a partition.
+    """Notices that a member cannot commit because its TCP connections have not recovered from a partition.
 
     etcd 3.5 never closes a silent peer stream, so the stream resumes only at the kernel's next
     retransmission, whose timeout has doubled throughout the partition. A restart opens new connections.
+    Each stream resumes at its own time, so a member may hear its leader and still be unable to commit.
     """
 
     def __init__(self, majority_count: int, timeout_seconds: float) -> None:
@@ -49,20 +52,25 @@ class ConnectionWatchdog:
         self._partition_end_time = -float("inf")
         self._stall_start_time: float | None = None
 
-    def detect_stall(self, is_leaderless: bool, peers: Sequence[ReplicaReport]) -> bool:
-        """Return whether, after a recent partition, a reachable majority has elected no leader in time."""
+    @property
+    def is_partition_recent(self) -> bool:
+        return time.monotonic() - self._partition_end_time < _MAX_RETRANSMISSION_SECONDS
+
+    def detect_stall(self, is_blocked: bool, peers: Sequence[ReplicaReport]) -> bool:
+        """Return whether, after a recent partition, the member stays blocked though a majority answers."""
         now = time.monotonic()
         for peer in peers:
             if (process := peer.processes.get("etcd")) and process.pid:
                 if now - self._contact_times.get((peer.name, process.pid), now) > _MIN_PARTITION_SECONDS:
                     self._partition_end_time, self._stall_start_time = now, None
                 self._contact_times[peer.name, process.pid] = now
-        is_partition_recent = now - self._partition_end_time < _MAX_RETRANSMISSION_SECONDS
-        if not (is_leaderless and is_partition_recent and len(peers) + 1 >= self._majority_count):
+        if not (is_blocked and self.is_partition_recent and len(peers) + 1 >= self._majority_count):
             self._stall_start_time = None
             return False
         self._stall_start_time = self._stall_start_time or now
-        return now - self._stall_start_time > self._timeout_seconds
+        has_leader = any(peer.etcd_role is EtcdRole.LEADER for peer in peers)
+        needs_election = not has_leader or self._stall_start_time > self._partition_end_time
+        return now - self._stall_start_time > self._timeout_seconds * (1 if needs_election else _REJOIN_SHARE)
 
 
 class Watchdog:
