@@ -44,13 +44,12 @@ def select_blocks(
 
     Any of those rounds may pause, so the slot has a version from `base_version` to `base_version + lag`.
     Two blocks cover them all if `lag` is at most `rotation_versions`, and often a missed slot too.
-    Otherwise `is_paused` selects the end that they cover.
+    Otherwise they cover a quarter of a rotation of pauses or, with `is_paused`, the earliest versions.
     """
     rotation_versions = schedule.rotation_versions
-    late_lag = min(lag + 2 * schedule.window_rounds, schedule.max_version_lag)
-    versions = (base_version, base_version + min(late_lag, rotation_versions))
-    if lag > rotation_versions and not is_paused:
-        versions = (base_version + lag - rotation_versions // 2, base_version + lag)
+    min_lag = 0 if is_paused or lag <= rotation_versions else lag - rotation_versions // 4
+    max_lag = min(lag + 2 * schedule.window_rounds, schedule.max_version_lag, min_lag + rotation_versions)
+    versions = (base_version + min_lag, base_version + max_lag)
     return tuple(sorted({get_active_block(v, rotation_versions, spec.block_count) for v in versions}))
 
 
