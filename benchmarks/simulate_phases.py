@@ -11,9 +11,7 @@ from typing import Any
 from fleetgrad.bench.simulate import run_simulate_benchmark
 from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.simulation import virtual, virtual_fleet
-from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.report import RunRecorder
-from fleetgrad.simulation.workers import WorkerPool
 
 PHASES = {
     virtual: ["create_genesis_entry", "commit_local_round"],
@@ -21,12 +19,13 @@ PHASES = {
         "share_fits",
         "run_round",
         "_run_honest_members",
-        "_compute_new_jobs",
+        "_call_workers",
+        "_receive_computed_jobs",
+        "_start_new_jobs",
+        "_craft_gradients",
         "_submit_jobs",
     ],
-    WorkerPool: ["call_workers"],
     NaturalGradientLearner: ["prepare_step", "compute_step"],
-    Trainer: ["craft_gradients"],
     RunRecorder: ["record_policy", "create_report"],
 }
 durations: defaultdict[str, list[float]] = defaultdict(list)

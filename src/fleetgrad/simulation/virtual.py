@@ -24,6 +24,7 @@ from fleetgrad.coordinator.entries import Enrolment, Round
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.rounds import create_step_context
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import Learner
@@ -46,12 +47,19 @@ _ONLINE_AGENTS_PER_SHARD = 50
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
 _FIT_INTERVAL_ROUNDS = 30
+_MAX_REUSED_ALLOCATION_BYTES = 31 * 2**20
 
 
 def _create_enrolment(trainer: Trainer, provisioning: Provisioning) -> Enrolment:
     member_indexes = range(trainer.scenario.fleet.enrolled_count)
     labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
     return Enrolment(provisioning.create_devices(member_indexes, labels))
+
+
+def _prepare_learner(learner: Learner, archive: Archive) -> Learner:
+    archive.refresh_state()
+    learner.prepare_step(create_step_context(archive))
+    return learner
 
 
 def commit_local_round(archive: Archive, learner: Learner, candidates: list[Candidate], now: float) -> Round:
@@ -91,6 +99,8 @@ def _count_rounds_over_bound(archive: Archive, trainer: Trainer) -> int:
 
 def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: ProgressCallback) -> RunResult:
     start_time = time.monotonic()
+    # Once glibc has freed an allocation, it reuses the memory of all smaller ones without page faults.
+    np.empty(_MAX_REUSED_ALLOCATION_BYTES, np.uint8)
     trainer = Trainer(scenario)
     scenario, basis, round_seconds = trainer.scenario, trainer.basis, scenario.coordinator.round_seconds
     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
@@ -118,6 +128,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
         path = Path(directory) / "archive.sqlite"
         archive = Archive(path)
         archive.connection.execute("PRAGMA synchronous = OFF")  # the file does not outlive the run
+        learner_archive = Archive(path, read_only=True)  # the learner prepares its step in another thread
         shared_arguments = (scenario, provisioning, server_private_key, path, CONTEXT.Value("q", 0))
         argument_lists = [
             (*shared_arguments, index, member_ranges[index::worker_count]) for index in range(worker_count)
@@ -132,7 +143,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             archive.append_entries([create_entry(archive.state, enrolment.result(), 0.0)])
             if fills_large_machine:
                 pool.pin_workers()
-            fleet = VirtualFleet(pool, executor, archive, trainer)
+            fleet = VirtualFleet(pool, archive, trainer)
             for closed_count in range(1, round_count + 1):
                 close_time = closed_count * round_seconds
                 lookahead_time = min(closed_count + 1, round_count) * round_seconds
@@ -141,10 +152,11 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                     fleet.share_fits(close_time + _FIT_INTERVAL_ROUNDS * round_seconds)
                 if open_time // failover_seconds != close_time // failover_seconds:
                     learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
-                candidates = fleet.run_round(learner, open_time, close_time, lookahead_time)
+                prepared_learner = executor.submit(_prepare_learner, learner, learner_archive)
+                candidates = fleet.run_round(prepared_learner.result, open_time, close_time, lookahead_time)
                 if not has_quorum(find_failed_replicas(scenario.replica_outages, close_time)):
                     candidates = []
-                body = commit_local_round(archive, learner, candidates, close_time)
+                body = commit_local_round(archive, prepared_learner.result(), candidates, close_time)
                 for record in decode_manifest(body.manifest):
                     trainer.record_outcome(record.agent_index - 1, OutcomeCode(record.code).name.lower())
                 version = archive.state.version
@@ -158,5 +170,6 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             statistics = fleet.get_statistics(close_time)
         report = recorder.create_report(statistics, archive.iterate_rounds(0), time.monotonic() - start_time)
         report.rounds_over_adversary_bound = _count_rounds_over_bound(archive, trainer)
+        learner_archive.close()
         archive.close()
     return RunResult(report, trainer.task, basis.spec, parameters)

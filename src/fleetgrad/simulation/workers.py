@@ -107,10 +107,6 @@ class WorkerPool:
     def start_calls(self, method_name: str, argument_lists: Sequence[tuple[Any, ...]]) -> None:
         self._send_messages([pickle.dumps((method_name, arguments)) for arguments in argument_lists])
 
-    def call_workers(self, method_name: str, *arguments: Any) -> list[Any]:
-        self.start_call(method_name, *arguments)
-        return self.wait_for_results()
-
     def raise_if_failed(self) -> None:
         """Raise the error of a worker that has ended, without waiting for the calls in progress."""
         self.wait_until_started()
