@@ -91,4 +91,6 @@ def test_commands_metrics_and_dashboard_count_what_devices_report(tmp_path):
 
         result = run_command(directory, "rollout", "set", 0)
         assert (result["acting_count"], result["unstopped_count"]) == (1, 4)
-        assert [row["name"][-1] for row in run_command(directory, "rollout", "devices")] == list("0126")
+        assert [
+            row["name"][-1] for row in run_command(directory, "rollout", "devices", "--unstopped")
+        ] == list("0126")

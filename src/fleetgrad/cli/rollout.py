@@ -72,16 +72,21 @@ def print_rollout(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonO
 
 
 @application.command("devices")
-def list_device_arms(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
-    """List the devices that may act or have not stopped, with their last report."""
+def list_device_arms(
+    is_unstopped: Annotated[
+        bool, typer.Option("--unstopped", help="Those that still act outside it, with their last report.")
+    ] = False,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """List the devices that are in the rollout."""
     client = AdminClient(directory)
-    rollout = client.get_rollout()
-    names = ("name", "labels", "release", "activity", "last_fetch_time")
-    rows = [
-        {name: getattr(device, name) for name in names} | {"is_in_rollout": kind.is_in_rollout}
-        for device in client.iterate_devices({})
-        if (kind := classify_device(rollout, device)).is_in_rollout or kind.is_unstopped
-    ]
+    rollout, rows = client.get_rollout(), []
+    names = ("name", "labels") + ("release", "activity", "last_fetch_time") * is_unstopped
+    for device in client.iterate_devices({}):
+        kind = classify_device(rollout, device)
+        if kind.is_unstopped if is_unstopped else kind.is_in_rollout:
+            rows.append({name: getattr(device, name) for name in names})
     print_result(rows, as_json)
 
 

@@ -109,7 +109,7 @@ export function listProblems(dashboard, suspects) {
     ["Below thermostat", "amber", evaluation?.gain < 0 && `Version ${formatCount(evaluation.version)} is worse than the thermostat.`],
     ["Late gradients", "amber", describeStaleness(dashboard, rounds)],
     ["No devices", "amber", describeAbsence(status)],
-    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices” lists them.`],
+    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices --unstopped” lists them.`],
     ["Not deployed", "amber", isUndeployed && "No device is in the rollout. The gain below is only simulated."],
   ]
     .filter(([, , notice]) => notice)
