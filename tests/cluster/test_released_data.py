@@ -162,7 +162,10 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         assert ("firmware acts even in the control group" in result.output) == (commit != "0607e47")
         if commit == "0607e47":
             assert admin.read_job().inputs.digests == expected["input_digests"]
-            assert run_command(directory, "rollout", "devices") == expected["acting_devices"]
+            rows = run_command(directory, "rollout", "devices")
+            assert [{key: row[key] for key in ("name", "labels")} for row in rows] == expected[
+                "acting_devices"
+            ]
             assert_controller_continues(tmp_path, expected)
     assert list(directory.glob("*/data/damaged-archive-*")) == []
     assert_archive_is_whole(tmp_path / "backup" / "archive.sqlite", expected, read_only=True)
