@@ -15,6 +15,10 @@ run_pytest = $(1)/pytest --dist worksteal \
 demo: $(INSTALLED)
 	$(BIN)/fleetgrad demo
 
+# NumPy's temporary arrays then reuse the heap, instead of faulting in new pages.
+test unit-test: export MALLOC_MMAP_THRESHOLD_ = 33554432
+test unit-test: export MALLOC_TRIM_THRESHOLD_ = 67108864
+
 test: $(INSTALLED)
 	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
 

@@ -1,5 +1,8 @@
+import gc
+import hashlib
 import os
 
+import pytest
 from hypothesis import HealthCheck, settings
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -8,3 +11,46 @@ settings.register_profile(
     "seeded", derandomize=True, deadline=None, database=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("seeded")
+
+
+def pytest_collection_finish():
+    """Keep the garbage collector from scanning every module and test item again and again."""
+    gc.freeze()
+    gc.set_threshold(20_000)
+
+
+def cache_by_arrays(function, list_arrays):
+    """Call `function` once for each distinct result of `list_arrays`, which takes the same arguments."""
+    results = {}
+
+    def get_result(*arguments):
+        key = hashlib.sha256(b"".join(array.tobytes() for array in list_arrays(*arguments))).digest()
+        if key not in results:
+            results[key] = function(*arguments)
+        return results[key]
+
+    return get_result
+
+
+@pytest.fixture(scope="session", autouse=True)
+def reuse_fits():
+    """Many tests create the same job. Its version 0 and its tuned baseline each take seconds to compute."""
+    import numpy as np  # only after OPENBLAS_NUM_THREADS is set
+
+    from fleetgrad.estimation.building_model import baselines
+    from fleetgrad.learning import imitation
+
+    def list_fit_inputs(basis, record_examples):
+        return [np.array(repr(basis.spec)), *record_examples(np.random.default_rng(0))]
+
+    def list_tuning_inputs(problem):
+        planned = baselines.plan_tuned_precooling(problem.days)
+        noisy = np.random.default_rng(0).uniform(-1, 1, planned.shape)
+        return [planned, *map(problem.compute_schedule_returns, (planned, noisy))]
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(imitation, "_fit_examples", cache_by_arrays(imitation._fit_examples, list_fit_inputs))
+        patch.setattr(
+            baselines, "tune_precooling", cache_by_arrays(baselines.tune_precooling, list_tuning_inputs)
+        )
+        yield

@@ -8,8 +8,8 @@ from collections.abc import Callable
 from itertools import product
 
 import numpy as np
+import scipy
 from scipy.linalg import cho_factor, cho_solve
-from scipy.optimize import minimize
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.simulation.attacks.whitening import normalize_rows
@@ -86,7 +86,7 @@ def optimize_rows(
     # The gradient has no radial component on the ball's surface, so every initial point is inside it.
     points = [np.append(center, max(_compute_noise_norm(center), 0.1)) for center in centers]
     initial_point = min(points, key=lambda point: objective.compute_loss(point)[0])
-    result = minimize(
+    result = scipy.optimize.minimize(  # loaded at first use, which shortens the start of every worker
         objective.compute_loss,
         initial_point,
         jac=True,
