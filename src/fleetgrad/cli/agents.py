@@ -142,7 +142,7 @@ def list_suspects(
     """Rank devices by how unusual their gradients are, and list the faulty and the silent ones."""
     suspects = msgspec.to_builtins(AdminClient(directory).list_suspects(limit, hours))
     if not as_json:
-        columns = ("name", "score", "is_suspect", "is_quarantined", "evidence")
+        columns = ("name", "score", "is_suspect", "is_quarantined", "labels", "evidence")
         suspects["agents"] = [{column: agent[column] for column in columns} for agent in suspects["agents"]]
     print_result(suspects, as_json)
 
@@ -212,12 +212,10 @@ def revoke_devices(
 ) -> None:
     """Revoke devices permanently. Their pending submissions are never applied."""
     client = AdminClient(directory)
-    names = [device.name for device in _select_devices(client, names, label, file)]
-    revoked_count = client.revoke_devices(names, reason)
-    print_result(
-        {"revoked_count": revoked_count, "already_revoked_count": max(len(names) - revoked_count, 0)},
-        as_json,
-    )
+    devices = _select_devices(client, names, label, file)
+    client.revoke_devices([device.name for device in devices], reason)
+    old_count = sum(device.is_revoked for device in devices)
+    print_result({"revoked_count": len(devices) - old_count, "already_revoked_count": old_count}, as_json)
 
 
 @application.command("rotate-key")
