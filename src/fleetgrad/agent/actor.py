@@ -1,10 +1,12 @@
 """Acting on a real building, one step at a time, and turning its episodes into gradients."""
 
+import logging
 import math
 from typing import NamedTuple
 
 import numpy as np
 
+from fleetgrad.agent.input_check import InputCheck
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
@@ -20,6 +22,8 @@ from fleetgrad.protocol.messages import DeviceActivity
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
 
+logger = logging.getLogger(__name__)
+
 
 class _Step(NamedTuple):
     observation: FloatArray
@@ -34,6 +38,7 @@ class Actor:
     under the policy that was installed when the first began. It uses the latest policy without exploration if
     `episode_count` is 0, and while a gradient of that policy waits for a slot, as on an offline controller.
     A rollback discards the batch at the next step. A `ReturnCheck` can reserve episodes for the fallback.
+    While an `InputCheck` finds a fault, `source.fault` names it and no gradient is computed.
     """
 
     def __init__(self, basis: BlockBasis, episode_count: int, discount: float | None = None) -> None:
@@ -52,6 +57,7 @@ class Actor:
         self._batch: list[list[_Step]] = []
         """The episodes so far, including the current one. Empty while the actor does not explore."""
         self._check = ReturnCheck()
+        self._input_check = InputCheck()
         self._rewards: list[float] = []
         self._activities: set[DeviceActivity] = set()
         """These two are of the current episode."""
@@ -62,6 +68,11 @@ class Actor:
             raise InputError(
                 f"observation has shape {np.shape(observation)}, expected ({self._spec.observation_size},)"
             )
+        action = self._select_action(policy, observation)
+        self._input_check.record_step(np.asarray(observation, np.float64), action)
+        return action
+
+    def _select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
         if policy is not None and not policy.may_act:
             policy = None
         is_episode_start = not self._rewards
@@ -95,6 +106,7 @@ class Actor:
         """Give the reward of the last step, even of a fallback. An episode with a missing one is left out."""
         if self._rewards:
             self._rewards[-1] = reward
+            self._input_check.record_reward(reward)
         if self._batch:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
@@ -104,10 +116,14 @@ class Actor:
         elif self._activities in ({DeviceActivity.LATEST_VERSION}, {DeviceActivity.REFUSING}):
             self._check.record_episode(sum(self._rewards))
         self._rewards, self._activities = [], set()
+        fault = self._input_check.end_episode()
+        if fault and fault != self.source.fault:
+            logger.error("the actor withholds its gradients: fault=%s", fault.name)
+        self.source.fault = fault
         if self._policy is None or len(self._batch) < self._episode_count:
             return
         episodes, self._batch = list(filter(_is_finite, self._batch)), []
-        if len(episodes) >= _MIN_EPISODE_COUNT:
+        if len(episodes) >= _MIN_EPISODE_COUNT and not fault:
             spec, trajectories = self._spec, _pad_episodes(episodes)
             values = compute_full_gradient(spec, self._parameters, trajectories, discount=self._discount)
             self.source.put_gradient(Gradient(self._policy, values))

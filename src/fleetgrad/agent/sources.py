@@ -13,7 +13,7 @@ from fleetgrad.estimation.episode_source import EpisodeSource
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.protocol.messages import DeviceActivity
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 
 
 class Gradient(NamedTuple):
@@ -60,7 +60,7 @@ class LatestGradient:
     """Hands the newest gradient from the thread that computed it to the agent's thread, once."""
 
     def __init__(self) -> None:
-        self.activity = DeviceActivity.UNKNOWN
+        self.activity, self.fault = DeviceActivity.UNKNOWN, DeviceFault.NONE
         """For `AgentRuntime` to report."""
         self._gradients: deque[Gradient] = deque(maxlen=1)
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.fitting import (
     LOAD_RATIO_STD,
@@ -35,8 +35,8 @@ _MAX_CONSTANT_RANGE = 0.05
 _MIN_VARYING_RANGE = 3.0
 _MAX_RELATIVE_LOAD_ERROR = 0.75
 _IDLE_LOAD_RATIO = 0.1
-_SATURATED_LOAD_RATIOS = np.array([[0.7], [0.2]])
-"""Of cooling and heating. Equipment may be at its limit above these: a heat pump's falls in the cold."""
+_SATURATED_COOLING_RATIO, _SATURATED_HEATING_RATIO = 0.7, 0.2
+"""Equipment may be at its limit above these: a heat pump's falls in the cold."""
 _CALL_MARGIN, _MIN_CALL_LOAD_RATIO, _MIN_CALL_COUNT = 0.5, 0.2, 6
 """Equipment must run on a day with this many hours near a setpoint, in K, and with such a predicted load."""
 
@@ -50,6 +50,12 @@ class Diagnosis(NamedTuple):
 
 def _compute_rms(values: FloatArray) -> float:
     return float(np.sqrt(np.square(values).mean()))
+
+
+def is_wrong_output(deficits: FloatArray, outputs: FloatArray, is_heating: BoolArray) -> BoolArray:
+    """Return where equipment has spare capacity although it misses its setpoint, or runs beyond it."""
+    saturated_ratios = np.where(is_heating, _SATURATED_HEATING_RATIO, _SATURATED_COOLING_RATIO)
+    return np.where(deficits > 0, outputs < saturated_ratios, outputs > _IDLE_LOAD_RATIO)
 
 
 def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int | None) -> DeviceFault:
@@ -74,8 +80,8 @@ def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int
     for index, fault in enumerate((DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)):
         if is_constant[index] and (should_vary[index] or previous_fault == fault):
             return fault
-    is_wrong_output = np.where(deficits > 0, outputs < _SATURATED_LOAD_RATIOS, outputs > _IDLE_LOAD_RATIO)
-    contradictions = np.minimum(np.fmax.reduce(np.abs(deficits) * is_wrong_output), np.abs(errors[0]))
+    is_wrong = is_wrong_output(deficits, outputs, np.array([[False], [True]]))
+    contradictions = np.minimum(np.fmax.reduce(np.abs(deficits) * is_wrong), np.abs(errors[0]))
     load_scale = max(_compute_rms(loads), _compute_rms(predicted[1]))
     is_contradicted = _compute_rms(contradictions) > _MAX_ERROR * TEMPERATURE_STD or _compute_rms(
         errors[1]

@@ -85,6 +85,8 @@ class DeviceFault(IntEnum):
     """Stored state is damaged, or cannot be written."""
     UNDERPERFORMING = 9
     """Under the policy, measured discomfort or back-up energy was clearly worse than predicted."""
+    INVALID_REWARD = 10
+    """Rewards are not finite, or have the wrong sign."""
 
 
 class DeviceActivity(IntEnum):
