@@ -47,6 +47,9 @@ The first check of back-up energy compared it with the heat that the heat pump c
 a thermostat that keeps its heater on until the cycle ends exceeds that prediction under any setpoints. The excess is now estimated from the hours that follow no rise of the setpoint,
 and the tolerance grows with the days since the harm. That left 0 of 168. The fallback's own step of the setpoint also started the heater, so it is now limited like the policy's.
 
+In three harder houses, a fixed margin of 0.5 K took a light house's cycling for discomfort on 7 of 28 winter days. With the swing estimated from the fit's errors, 6 of those houses' 168 days remain. Most of them follow
+days with 30 to 60 kWh of back-up that the model did not predict, and the policy was still no worse than the thermostat.
+
 ## Without a model
 
 A permanent random holdout would detect everything, at a fixed share of the gain. A trial that only a drop of the returns starts costs less. Measured on 100 training buildings of `year.toml` over 365

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.estimation.building_model.fitting import estimate_swing
 from fleetgrad.estimation.building_model.home_thermal import compute_available_heating
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH, REFERENCE_FLOOR_AREA
@@ -13,7 +14,7 @@ from fleetgrad.estimation.day_records import DISABLED_SETPOINT, DayRecord, creat
 
 _DAY_COUNT = 14
 _MIN_CONTROL_HOUR_COUNT = 24
-_SENSOR_MARGIN = 0.5  # K beyond the comfort band that noise and cycling explain
+_MIN_SENSOR_MARGIN = 0.5  # K beyond the comfort band that noise and cycling explain
 _RELATIVE_TOLERANCE = 0.5
 _RECOVERY_HOURS, _MIN_RISE = 3, 0.25  # hours and K of a rise of the heating setpoint
 # These two apply to one day, and grow with the square root of the number of days.
@@ -65,7 +66,8 @@ def is_underperforming(nameplate: Nameplate, records: Sequence[DayRecord], error
         deviations > 0, *(stack_values(records, name) for name in ("setpoints", "heating_setpoints"))
     )
     is_counted = days.is_occupied & (np.abs(setpoints) != DISABLED_SETPOINT)
-    discomfort = np.maximum(np.abs(deviations) - COMFORT_HALF_WIDTH - _SENSOR_MARGIN, 0) * is_counted
+    margin = max(float(estimate_swing(errors[0].T.ravel())), _MIN_SENSOR_MARGIN)
+    discomfort = np.maximum(np.abs(deviations) - COMFORT_HALF_WIDTH - margin, 0) * is_counted
     if _exceeds_prediction(discomfort, is_policy, _DISCOMFORT_TOLERANCE):
         return True
     if nameplate.heating_capacity is None or not nameplate.has_staged_backup.item():

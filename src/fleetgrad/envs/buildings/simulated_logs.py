@@ -29,7 +29,7 @@ _MEMBERS_PER_FIT = 32
 _MAX_CACHED_COUNT = 200_000
 
 # Standard deviations of the measurement errors.
-_TEMPERATURE_NOISE = 0.3  # K
+_TEMPERATURE_NOISE, _HOME_TEMPERATURE_NOISE = 0.3, 0.1  # K; a home adds its own cycling
 _COOLING_NOISE, _COOLING_BIAS, _POWER_NOISE = 0.1, 0.1, 0.05
 _UNMEASURED_GAIN = 0.5
 """Relative to the occupied gain. It is an autoregression with this correlation:"""
@@ -73,7 +73,8 @@ def simulate_log(problem: ControlProblem, member_keys: Keys) -> BuildingLog:
 
     cooling_bias = 3**0.5 * _COOLING_BIAS * draw_uniform(member_keys, 1, LOG_STREAM).repeat(day_count)
     measurements = [
-        temperatures + _TEMPERATURE_NOISE * temperature_noise,
+        temperatures
+        + (_HOME_TEMPERATURE_NOISE if problem.buildings.home else _TEMPERATURE_NOISE) * temperature_noise,
         cooling * (1 + cooling_bias) * (1 + _COOLING_NOISE * cooling_noise),
         model.compute_power(cooling) * (1 + _POWER_NOISE * power_noise),
     ]

@@ -48,7 +48,7 @@ class BuildingStock:
             {**_LOG_UNIFORM_RANGES, **_UNIFORM_RANGES, **self.extra_ranges}, range_overrides
         )
         for name, (low, _) in self.ranges.items():
-            if name in (*_LOG_UNIFORM_RANGES, "output_ratio") and low <= 0:
+            if name in (*_LOG_UNIFORM_RANGES, "output_ratio", "temperature_swing") and low <= 0:
                 raise InputError(f"environment.simulator.ranges.{name} starts at {low}; expected above 0")
         self._nameplates, self._has_heating = nameplates, has_heating
 

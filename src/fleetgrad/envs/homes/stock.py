@@ -33,6 +33,7 @@ _HOME_RANGES: Ranges = {
     "backup_droop": (0.6, 2.0),  # K
     "lockout_temperature": (-15, 4),  # °C outdoors, of a heat pump beside a furnace
     "thermostat_offset": (-0.4, 0.4),  # K between the mean temperature and the setpoint
+    "temperature_swing": (0.3, 0.9),  # K to either side of the mean
     "output_ratio": (0.75, 1.1),  # a compressor's delivered over its rated output
     "ground_conductance": (0, 0.5),  # W/K per m² of floor
 }
@@ -80,5 +81,6 @@ class HomeStock(BuildingStock):
             constant_gain=zeros,
             sine_gain=zeros,
             cosine_gain=zeros,
+            swing=values["temperature_swing"],
         )
         return replace(buildings, home=home)

@@ -23,9 +23,12 @@ Rows = TypeVar("Rows")
 
 PRIOR_STD = 0.4
 """Of the logarithm of each thermal parameter, around its nameplate value."""
-_HOME_PRIOR_STDS = np.array([0.7, 0.7, 0.7, 0.5, 0.5, 0.6, 0.5, 0.35, 0.2, 0.2, 1.0, 0.4, 0.4, 0.4, 0.3, 0.3])
+_HOME_PRIOR_STDS = np.array(
+    [0.7, 0.7, 0.7, 0.5, 0.5, 0.6, 0.5, 0.35, 0.2, 0.2, 1.0, 0.4, 0.4, 0.4, 0.3, 0.3, 1.0]
+)
 """The same for a home, followed by the fields of `HomeParameters` in the units of `FittedModels`."""
 _HOME_ESTIMATE_STD = 0.6
+_TYPICAL_SWING = 0.5  # K
 _TYPICAL_GROUND_CONDUCTANCE, _TYPICAL_GAIN = 0.15, 5.0  # W/K and W, per m² of floor
 TEMPERATURE_STD = 0.6  # K
 LOAD_RATIO_STD = 0.12
@@ -60,7 +63,7 @@ class FittedModels(NamedTuple):
     log_parameters: FloatArray
     """The logarithms of the seven thermal fields of `BuildingParameters`, in order.
 
-    A home adds `HomeParameters`: four logarithms of ratios to typical values, two offsets, three ratios.
+    A home adds `HomeParameters`: offsets in K, gains over a typical one, and else logarithms of such ratios.
     """
     carnot_fraction: FloatArray
 
@@ -78,13 +81,19 @@ class FittedModels(NamedTuple):
             return None
         droop, cooling_output, heating_output, ground = np.exp(self.log_parameters[7:11])
         scale = nameplate.floor_area / 1000
+        constant_gain, sine_gain, cosine_gain = _TYPICAL_GAIN * scale * self.log_parameters[13:16]
+        cooling_offset, heating_offset = self.log_parameters[11:13]
         return HomeParameters(
             droop * nameplate.backup_droop * (nameplate.heating_capacity > 0),
             cooling_output,
             heating_output,
             ground * _TYPICAL_GROUND_CONDUCTANCE * scale,
-            *self.log_parameters[11:13],
-            *_TYPICAL_GAIN * scale * self.log_parameters[13:],
+            cooling_offset,
+            heating_offset,
+            constant_gain,
+            sine_gain,
+            cosine_gain,
+            _TYPICAL_SWING * np.exp(self.log_parameters[16]),
         )
 
 
@@ -192,6 +201,17 @@ def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
     return fractions
 
 
+def estimate_swing(temperature_errors: FloatArray) -> FloatArray:
+    """Return the swing that explains the errors' changes along their last axis, which is the hour.
+
+    The typical swing has the weight of half a day. Two uniform draws differ by sqrt(2 / 3) of the swing.
+    """
+    squares, weight = 1.5 * np.diff(temperature_errors) ** 2, HOUR_COUNT / 2
+    total = np.nansum(squares, axis=-1) + weight * _TYPICAL_SWING**2
+    swing: FloatArray = np.sqrt(total / (np.isfinite(squares).sum(axis=-1) + weight))
+    return swing
+
+
 def fit_models(
     nameplate: Nameplate, log: BuildingLog, iteration_count: int = 4
 ) -> tuple[FittedModels, FloatArray]:
@@ -215,4 +235,8 @@ def fit_models(
         prior_gradient = precision @ (prior.log_parameters - models.log_parameters).T[..., None]
         steps = np.linalg.solve(hessian, jacobian @ residuals.swapaxes(1, 2) + prior_gradient)[..., 0].T
         models.log_parameters[:] += steps * _MAX_STEP / np.maximum(np.abs(steps).max(axis=0), _MAX_STEP)
+    if nameplate.is_home:
+        is_running = (log.cooling != 0).T.reshape(errors[0, :, 0].shape)
+        swings = estimate_swing(np.where(is_running, TEMPERATURE_STD * errors[0, :, 0], np.nan))
+        models.log_parameters[-1] = np.log(swings / _TYPICAL_SWING)
     return models, errors[0]

@@ -18,8 +18,6 @@ from fleetgrad.estimation.building_model.thermal import ThermalModel
 
 _RECOVERY_DROOP_SHARE = 0.6
 _MIN_RECOVERY_RATE = 0.3  # K per hour
-_SWING = 0.5
-"""In K. Equipment that cycles keeps the temperature uniformly within this distance of its mean."""
 
 
 def limit_recovery(
@@ -77,7 +75,7 @@ class HomeProblem(ControlProblem):
 
     def _compute_swing_limits(self, temperatures: FloatArray) -> tuple[FloatArray, FloatArray]:
         excess = self.compute_excess(temperatures)
-        return np.maximum(excess - _SWING, 0), np.maximum(excess + _SWING, 0)
+        return np.maximum(excess - self.model.home.swing, 0), np.maximum(excess + self.model.home.swing, 0)
 
     def advance_hour(
         self, hour: int, state: FloatArray, actions: FloatArray, discomfort: FloatArray | float = 0.0
@@ -85,7 +83,10 @@ class HomeProblem(ControlProblem):
         setpoints = self.choose_setpoints(state, actions)
         temperatures, outputs = self.model.run_hour(hour, state, *setpoints)
         low, high = self._compute_swing_limits(temperatures[0])
-        violations = (high * high - low * low) / (4 * _SWING), (high**2 * high - low**2 * low) / (6 * _SWING)
+        violations = (
+            (high * high - low * low) / (4 * self.model.home.swing),
+            (high**2 * high - low**2 * low) / (6 * self.model.home.swing),
+        )
         next_state = np.concatenate([temperatures, setpoints[1][None]])
         return self._price_stages(hour, next_state, outputs, violations, discomfort)
 
@@ -122,7 +123,7 @@ class HomeProblem(ControlProblem):
         )
         low, high = self._compute_swing_limits(transition.state[0])
         power_gradients = self._backpropagate_reward(
-            hour, transition, (high - low) / (2 * _SWING), reward_gradients, carried_gradients
+            hour, transition, (high - low) / (2 * self.model.home.swing), reward_gradients, carried_gradients
         )
         # Each stage's gradient is per K by which its output moves the indoor temperature.
         response = model.cooling_response[0]

@@ -95,6 +95,7 @@ class HomeParameters(NamedTuple):
     constant_gain: FloatArray  # kW
     sine_gain: FloatArray  # kW, with a period of one day
     cosine_gain: FloatArray
+    swing: FloatArray  # K: cycling keeps the temperature uniformly within this distance of its mean
 
 
 @dataclass(frozen=True)
