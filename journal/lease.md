@@ -47,6 +47,12 @@ Over 16 seeds the mean was 0.949 with the bytes and 0.951 without, with a deviat
 but its pipelined fetches each reserved eight parts twice, and 73% of the hedged submissions were withheld. Halving the share that such a fetch may reserve
 left 9% withheld, and raised the mean from 0.948 to 0.962 (12 seeds).
 
+## A restart loop delayed the stop
+
+The fault model's new schedules add rollout changes, restarts, full disks and wrong clocks. They found no violation, but in 3 of 300 an agent had not recovered an hour after
+the faults ended. Each restart counted its predecessor's reservations as used and then reserved eight parts again, until the budget allowed no fetch. Counting those bytes as overdue
+makes later fetches small, and left 0 of 300. On a 600 s link that cost a round trip after a single restart and failed five catch-up tests, so slow links are exempt.
+
 ## Exclusions
 
 `change_rollout` moved every exclusion to the front, past its own exceptions. Shares now keep their order, and a new one goes after the last exclusion that it does not

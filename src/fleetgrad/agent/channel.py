@@ -108,9 +108,11 @@ class Channel:
         """True if the address changes too often for cookies. A request as large as its reply needs none."""
         return self._rejected_cookie_count >= _REJECTED_COOKIE_COUNT_FOR_PADDING
 
-    def sum_overdue_bytes(self) -> int:
+    def sum_overdue_bytes(self, now: float) -> int:
         """Return the bytes reserved for replies that are no longer awaited, and probably lost."""
-        return sum([sent.reserved_bytes for sent in self._sent.values() if sent.timeout_time == math.inf])
+        byte_counts = [sent.reserved_bytes for sent in self._sent.values() if sent.timeout_time == math.inf]
+        # On a slow link, one restart leaves many reservations, and smaller fetches would cost round trips.
+        return sum(byte_counts) + (0 if self.link.is_slow else self.meter.sum_restored_bytes(now))
 
     def seal_request(
         self, request: Request, base: Policy | Download | None, byte_limit: float, is_hedge: bool, now: float

@@ -44,6 +44,10 @@ class ByteMeter:
         buckets = self._buckets.copy()  # another thread may be recording
         return sum([count for time, count in buckets.items() if start_time <= time <= end_time])
 
+    def sum_restored_bytes(self, now: float) -> int:
+        """Return the bytes of the replies to earlier processes that may still arrive."""
+        return sum([count for time, count in self._buckets.items() if time > now + _BUCKET_SECONDS])
+
     def to_document(self, now: float) -> Document:
         ages = [[math.floor(now - time), byte_count] for time, byte_count in self._buckets.items()]
         return {"ages": ages, "reserved_bytes": self.reserved_bytes}

@@ -72,7 +72,7 @@ class Sender:
         spare_bytes = self._byte_budget - self._channel.meter.get_committed_bytes(now)
         spare_part_count = spare_bytes / self._channel.max_part_bytes
         min_part_count = 2 if spare_part_count >= _SPARE_PART_COUNT_FOR_TWO else 1
-        is_lossy = self._channel.sum_overdue_bytes() > _MAX_OVERDUE_SHARE * self._byte_budget
+        is_lossy = self._channel.sum_overdue_bytes(now) > _MAX_OVERDUE_SHARE * self._byte_budget
         if self._channel.link.has_outage or is_lossy:
             return min_part_count  # the reservations of lost requests would add up
         is_pipelined = self._channel.link.is_slow and self._sync.download is None
