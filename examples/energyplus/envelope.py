@@ -54,6 +54,10 @@ class Envelope:
     def __post_init__(self) -> None:
         if self.foundation not in _FOUNDATION_HEIGHTS:
             raise ValueError(f"foundation={self.foundation!r} is not one of {list(_FOUNDATION_HEIGHTS)}")
+        for name, value in vars(self).items():
+            limit = 0.5 if name == "window_share" else math.inf
+            if name != "foundation" and not 0 < value < limit:
+                raise ValueError(f"{name}={value}; expected a number between 0 and {limit}")
 
     @property
     def footprint(self) -> float:

@@ -23,7 +23,7 @@ _HEATING_CURVES = {  # of the outdoor temperature
 class Equipment:
     """Capacities are in kW of heat. The resistance heater or furnace is a heat pump's second stage."""
 
-    cooling_capacity: float
+    cooling_capacity: float = 0.0
     heating_capacity: float = 0.0
     backup_capacity: float = 0.0
     furnace_capacity: float = 0.0
@@ -33,11 +33,15 @@ class Equipment:
     compressor_lockout_temperature: float = -17.8  # °C outdoors
 
     def __post_init__(self) -> None:
-        if (self.backup_capacity > 0) == (self.furnace_capacity > 0):
-            raise ValueError(
-                f"backup_capacity={self.backup_capacity}, furnace_capacity={self.furnace_capacity}: "
-                "expected exactly one above 0"
-            )
+        capacities = {name: value for name, value in vars(self).items() if name.endswith("_capacity")}
+        if min(capacities.values()) < 0 or not any(capacities.values()):
+            raise ValueError(f"{capacities}: expected no capacity below 0, and at least one above 0")
+        if self.backup_capacity and self.furnace_capacity:
+            raise ValueError(f"{capacities}: backup_capacity conflicts with furnace_capacity")
+
+    @property
+    def heater_capacity(self) -> float:
+        return self.backup_capacity + self.furnace_capacity
 
 
 def _add_curves(model: Model) -> None:
@@ -53,8 +57,8 @@ def _add_curves(model: Model) -> None:
             model.add_object(object_type, name, **fields)
 
 
-def _list_components(equipment: Equipment, air_flow: float) -> list[tuple[str, str, dict[str, Any]]]:
-    """Return (object type, name, fields) in the order of the air flow."""
+def _list_components(equipment: Equipment, air_flow: float) -> dict[str, tuple[str, str, dict[str, Any]]]:
+    """Return (object type, name, fields) by role, in the order of the air flow."""
     blower = {"fan_total_efficiency": 0.4, "pressure_rise": 320, "maximum_flow_rate": air_flow}
     cooler = {
         "gross_rated_total_cooling_capacity": 1000 * equipment.cooling_capacity,
@@ -82,27 +86,26 @@ def _list_components(equipment: Equipment, air_flow: float) -> list[tuple[str, s
         "energy_input_ratio_function_of_flow_fraction_curve_name": "constant",
         "part_load_fraction_correlation_curve_name": "constant",
     }
-    components = [
-        ("Fan:OnOff", "blower", blower),
-        ("Coil:Cooling:DX:SingleSpeed", "cooler", cooler | compressor),
-    ]
-    heater: dict[str, Any] = {
-        "nominal_capacity": 1000 * (equipment.backup_capacity + equipment.furnace_capacity)
-    }
+    components = {"supply_fan": ("Fan:OnOff", "blower", blower)}
+    if equipment.cooling_capacity:
+        components["cooling_coil"] = ("Coil:Cooling:DX:SingleSpeed", "cooler", cooler | compressor)
+    heater_role, heater_type = "heating_coil", "Coil:Heating:Electric"
+    heater: dict[str, Any] = {"nominal_capacity": 1000 * equipment.heater_capacity}
     if equipment.heating_capacity:
-        components.append(("Coil:Heating:DX:SingleSpeed", "heat pump", heat_pump | compressor))
-        heater["availability_schedule_name"] = "backup relay"
+        components["heating_coil"] = ("Coil:Heating:DX:SingleSpeed", "heat pump", heat_pump | compressor)
+        heater_role, heater["availability_schedule_name"] = "supplemental_heating_coil", "backup relay"
     if equipment.furnace_capacity:
+        heater_type = "Coil:Heating:Fuel"
         heater |= {"fuel_type": "NaturalGas", "burner_efficiency": equipment.furnace_efficiency}
-    heater_type = "Coil:Heating:Fuel" if equipment.furnace_capacity else "Coil:Heating:Electric"
-    return [*components, (heater_type, "heater", heater)]
+    if equipment.heater_capacity:
+        components[heater_role] = (heater_type, "heater", heater)
+    return components
 
 
 def _add_air_handler(model: Model, equipment: Equipment, zone: str, air_flow: float) -> None:
     components, fields = _list_components(equipment, air_flow), {}
-    nodes = ["unit inlet", *(f"{name} inlet" for _, name, _ in components[1:]), "unit outlet"]
-    for index, (object_type, name, values) in enumerate(components):
-        role = ("supply_fan", "cooling_coil", "heating_coil", "supplemental_heating_coil")[index]
+    nodes = ["unit inlet", *(f"{name} inlet" for _, name, _ in list(components.values())[1:]), "unit outlet"]
+    for index, (role, (object_type, name, values)) in enumerate(components.items()):
         model.add_object(
             object_type,
             name,
@@ -216,7 +219,9 @@ def _add_ducts(model: Model, zones: list[str], air_flow: float) -> None:
 
 
 def add_equipment(model: Model, equipment: Equipment, envelope: Envelope) -> None:
-    air_flow = _AIR_FLOW_PER_KW * equipment.cooling_capacity
+    air_flow = _AIR_FLOW_PER_KW * (
+        equipment.cooling_capacity or equipment.heating_capacity or equipment.heater_capacity / 2
+    )
     _add_curves(model)
     _add_air_handler(model, equipment, envelope.storeys[0], air_flow)
     for zone, share in envelope.supply_shares.items():

@@ -37,13 +37,13 @@ class House:
             ("Zone Air Temperature", self._envelope.storeys[0]),
             ("Site Outdoor Air Drybulb Temperature", "Environment"),
         ]
-        self._hour_variables = {
-            "power": ("Facility Total HVAC Electricity Demand Rate", "Whole Building"),
-            "cooling_ratio": ("Cooling Coil Runtime Fraction", "cooler"),
-            "heater_output": ("Heating Coil Heating Rate", "heater"),
-        }
+        self._hour_variables = {"power": ("Facility Total HVAC Electricity Demand Rate", "Whole Building")}
+        if self._equipment.cooling_capacity:
+            self._hour_variables["cooling_ratio"] = ("Cooling Coil Runtime Fraction", "cooler")
         if self._equipment.heating_capacity:
             self._hour_variables["heating_ratio"] = ("Heating Coil Runtime Fraction", "heat pump")
+        if self._equipment.heater_capacity:
+            self._hour_variables["heater_output"] = ("Heating Coil Heating Rate", "heater")
 
     def _create_model(self) -> Model:
         model, first_day = Model(), date.fromisoformat(self._request.first_day)
@@ -74,7 +74,7 @@ class House:
 
     def _run_steps(self) -> Iterator[None]:
         """Yield whenever EnergyPlus must simulate one step."""
-        exchange, state, equipment = self._api.exchange, self._state, self._equipment
+        exchange, state = self._api.exchange, self._state
         indoor, outdoor = (self._find_variable(*variable) for variable in self._temperature_variables)
         handles = [self._find_variable(*variable) for variable in self._hour_variables.values()]
         cooling, heating, backup, gains = (
@@ -103,21 +103,22 @@ class House:
                     temperatures.append(exchange.get_variable_value(state, indoor))
                     thermostat.measure_temperature(temperatures[-1])
                     rows.append([exchange.get_variable_value(state, handle) for handle in handles])
-                means = dict(zip(self._hour_variables, map(fmean, zip(*rows, strict=True)), strict=True))
-                ratio = (
-                    means["heater_output"] / 1000 / (equipment.backup_capacity + equipment.furnace_capacity)
-                )
-                self._connection.send_message(
-                    Hour(
-                        temperatures,
-                        thermostat.temperature,
-                        power=means["power"] / 1000,
-                        fuel=ratio * equipment.furnace_capacity / equipment.furnace_efficiency,
-                        cooling_ratio=means["cooling_ratio"],
-                        heating_ratio=means.get("heating_ratio", 0.0),
-                        backup_ratio=ratio,
-                    )
-                )
+                self._connection.send_message(self._create_hour(temperatures, thermostat.temperature, rows))
+
+    def _create_hour(
+        self, temperatures: list[float], sensor_temperature: float, rows: list[list[float]]
+    ) -> Hour:
+        means = dict(zip(self._hour_variables, map(fmean, zip(*rows, strict=True)), strict=True))
+        equipment, heater_output = self._equipment, means.get("heater_output", 0.0) / 1000
+        return Hour(
+            temperatures,
+            sensor_temperature,
+            power=means["power"] / 1000,
+            fuel=heater_output / equipment.furnace_efficiency if equipment.furnace_capacity else 0.0,
+            cooling_ratio=means.get("cooling_ratio", 0.0),
+            heating_ratio=means.get("heating_ratio", 0.0),
+            backup_ratio=heater_output / equipment.heater_capacity if heater_output else 0.0,
+        )
 
     def run_simulation(self, directory: Path) -> None:
         api, state, steps, errors = self._api, self._state, self._run_steps(), []

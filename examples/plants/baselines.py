@@ -14,9 +14,8 @@ from fleetgrad.estimation.building_model.problem import COMFORT_HALF_WIDTH
 
 from .plant import REPOSITORY, Plant, Run, create_request
 from .protocol import Description
-from .study import Case
+from .study import MAX_SETPOINT, MIN_SETPOINT, Case
 
-MIN_SETPOINT, MAX_SETPOINT = 16.0, 29.0
 THERMOSTAT_OFFSETS = tuple(COMFORT_HALF_WIDTH + change for change in (-1.0, -0.5, -0.25, 0.0, 0.3, 0.8))
 """K from the preferred temperature."""
 _CACHE_DIRECTORY = REPOSITORY / "build/plants"

@@ -19,9 +19,8 @@ from fleetgrad.estimation.building_model.fitting import select_rows
 from fleetgrad.estimation.own_building import OwnBuildingTask
 from fleetgrad.policy.basis import BlockBasis
 
-from .baselines import MAX_SETPOINT, MIN_SETPOINT
 from .plant import Plant, Run
-from .study import Case
+from .study import MAX_SETPOINT, MIN_SETPOINT, Case
 
 _TEMPERATURE_NOISE = 0.1  # K
 _METER_NOISE = 0.05

@@ -14,12 +14,12 @@ from fleetgrad.estimation.building_model.fitting import select_rows
 from fleetgrad.estimation.building_model.observations import OBSERVATION_SCHEMA, Observer
 from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE
 
-from .baselines import MIN_SETPOINT, run_band_edge
+from .baselines import run_band_edge
 from .command import create_parser, open_study
 from .metrics import compute_metrics
 from .plant import Plant, Run
 from .report import Row, format_table, summarize_metrics
-from .study import Case
+from .study import MIN_SETPOINT, Case
 
 
 def run_exported_policy(case: Case, path: Path) -> Run:

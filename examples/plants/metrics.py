@@ -10,7 +10,7 @@ from fleetgrad.config.environment import RewardConfig
 from fleetgrad.estimation.building_model import problem
 
 from .baselines import THERMOSTAT_OFFSETS
-from .plant import Run
+from .plant import Run, create_nameplate
 from .study import Case
 
 Metrics = dict[str, FloatArray]
@@ -19,10 +19,10 @@ Metrics = dict[str, FloatArray]
 
 def _compute_peak_penalty(case: Case, run: Run, band_edge_run: Run) -> FloatArray:
     """The threshold is the measured daily peak of the thermostat, which the simulated task estimates."""
-    ratings, power = run.description, run.values["power"]
-    heating_power = ratings.heating_capacity / problem.RATED_EFFICIENCY + ratings.backup_capacity
+    nameplate, power = create_nameplate(case, run.description), run.values["power"]
+    heating_power = nameplate.heating_capacity / problem.RATED_EFFICIENCY + nameplate.backup_capacity
     rated_power = (
-        heating_power * case.season.is_heating or ratings.cooling_capacity / problem.RATED_EFFICIENCY
+        heating_power * case.season.is_heating or nameplate.reference_capacity / problem.RATED_EFFICIENCY
     )
     thermostat_peaks = band_edge_run.values["power"].max(axis=0)[: power.shape[1]]
     thresholds = np.maximum(thermostat_peaks, problem.FREE_POWER_RATIO * rated_power)

@@ -19,8 +19,10 @@ from fleetgrad.estimation.building_model.baselines import PrecoolingSchedule
 from fleetgrad.estimation.building_model.days import HOURS, Days, draw_events, draw_forecast
 from fleetgrad.estimation.building_model.population import Nameplate
 
+MIN_SETPOINT, MAX_SETPOINT = 16.0, 29.0
 _EPW_HEADER_LINE_COUNT = 8
 
+Setpoint = Annotated[float, Meta(ge=MIN_SETPOINT, le=MAX_SETPOINT)]  # °C
 ScheduleField = Literal[PrecoolingSchedule._fields]
 NameplateField = Literal[tuple(field.name for field in fields(Nameplate))]
 
@@ -57,8 +59,9 @@ class Season(Section, frozen=True):
 
 
 class House(Section, frozen=True):
-    preferred_temperature: float
-    own_setpoints: tuple[float, float]
+    preferred_temperature: Setpoint
+    own_setpoints: tuple[Setpoint, Setpoint]
+    """(heating, cooling)."""
     plant: dict[str, Any]
     vacant_hours: tuple[int, int] = (0, 0)
     """[start, end), from Monday to Friday."""
