@@ -101,14 +101,20 @@ def run_proxy(get_dashboard, list_suspects=create_suspects):
             proxy.shutdown()
 
 
-@pytest.fixture
-def page():
-    """Playwright keeps an event loop running in this thread, so it must not outlive the test."""
+@pytest.fixture(scope="module")
+def browser():
+    """Playwright keeps an event loop running in this thread, so it must not outlive the module."""
     if not (executable := shutil.which("chromium")):
         pytest.skip("chromium is not on PATH")
     with sync_playwright() as playwright:
         arguments = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
-        page, errors = playwright.chromium.launch(executable_path=executable, args=arguments).new_page(), []
+        yield playwright.chromium.launch(executable_path=executable, args=arguments)
+
+
+@pytest.fixture
+def page(browser):
+    with browser.new_page() as page:
+        errors = []
         page.on("pageerror", lambda error: errors.append(error))
         yield page
         assert errors == []

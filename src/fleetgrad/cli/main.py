@@ -1,5 +1,7 @@
 """The entry point. Each command's module is imported only when the command is used."""
 
+import atexit
+import gc
 import importlib
 import os
 import sys
@@ -66,6 +68,8 @@ def main() -> None:
     """Run the Typer `application` of `fleetgrad.cli.<command>`."""
     # Parallelism comes from processes. Code that gains from BLAS threads raises the limit itself.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    gc.set_threshold(20_000)  # collections during imports and at exit would slow every command
+    atexit.register(gc.freeze)
     sys.path.append(os.getcwd())  # plug-ins that a scenario names by import path
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     if command not in COMMAND_SUMMARIES:

@@ -66,6 +66,7 @@ def run_process(replica_name: str, process_name: str, serve: Callable[[], Corout
     # Sessions and pending submissions are many, long-lived and acyclic. At the default threshold the cyclic
     # collector scans them again and again.
     gc.set_threshold(100_000)
+    gc.freeze()  # full collections, including those at exit, then skip the imported modules
     try:
         uvloop.run(serve_until_signal())
     except Exception:

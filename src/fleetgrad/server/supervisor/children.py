@@ -74,11 +74,6 @@ class Services:
 
     def _start_if_stopped(self, process: ChildProcess) -> None:
         if process.may_start:
-            command = [
-                sys.executable,
-                "-m",
-                *self._arguments[process.name],
-                "--config",
-                str(self._config_path),
-            ]
+            arguments = [*self._arguments[process.name], "--config", str(self._config_path)]
+            command = [sys.executable, "-m", "fleetgrad.server", *arguments]
             process.start(command, {**_ENVIRONMENTS.get(process.name, {}), **os.environ})

@@ -1,0 +1,9 @@
+"""`python -m fleetgrad.server MODULE [ARGUMENT]...` runs one process of a replica."""
+
+import gc
+import runpy
+import sys
+
+if __name__ == "__main__":
+    gc.set_threshold(0)  # collections take a sixth of the import time; `run_process` enables them again
+    runpy.run_module(sys.argv.pop(1), run_name="__main__", alter_sys=True)
