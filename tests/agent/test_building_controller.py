@@ -208,7 +208,7 @@ def test_controller_trains_on_winter_days_in_summer_but_rates_only_logged_ones(t
     )
     run_hour(building, controller, None, 0)
     episodes = controller.task.start_episodes("fleet", 0 * seeds, seeds)
-    assert 0.08 < np.average(episodes.problem.days.is_heating, weights=episodes._reward_scales) < 0.3
+    assert 0.3 < np.average(episodes.problem.days.is_heating, weights=episodes._reward_scales) < 0.5
     assert not controller.task.create_problem(seeds).days.is_heating.any()
 
 

@@ -2,13 +2,15 @@
 
 import numpy as np
 import pytest
+from fleetgrad.learning.defence.drift import compute_drift_weights
 
 from fleetgrad.arrays import compute_row_norms
 from fleetgrad.bench.aggregate import run_aggregate_benchmark
-from fleetgrad.learning.defence.aggregate import MAX_SAMPLE_COUNT, Evidence, aggregate_rows
-from fleetgrad.learning.defence.concentration import compute_norm_scores
+from fleetgrad.learning.defence.aggregate import MAX_SAMPLE_COUNT, WeightingBasis, aggregate_rows
+from fleetgrad.learning.defence.concentration import compute_norm_bound
+from fleetgrad.learning.defence.influence import DIRECT_GAIN, MAX_VOTE, VOTE_GAIN, bound_fleet_direction
+from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.covariance import RIDGE
-from fleetgrad.learning.defence.pushes import compute_push_weights
 
 WIDTH = 100
 AXES = np.eye(WIDTH, dtype=np.float32)
@@ -35,7 +37,7 @@ def clip_rows(rows):
 
 
 def run_defence(rows, displacements=AXES[:0], simulator_rows=0 * AXES[:1]):
-    evidence = Evidence(displacements, simulator_rows)
+    evidence = WeightingBasis(displacements, simulator_rows)
     return aggregate_rows(clip_rows(rows), np.ones(len(rows), np.float32), evidence, np.random.default_rng(0))
 
 
@@ -80,15 +82,15 @@ def test_separated_fifth_keeps_its_weight_if_the_simulator_has_it_too():
     assert run_defence(rows, simulator_rows=simulator_rows).weights.min() == 1
 
 
-def test_rows_that_pull_back_outweigh_twice_as_many_that_push_on():
+def test_rows_that_oppose_a_displacement_outweigh_twice_as_many_that_continue_it():
     rows = draw_rows(250, signal=0)
     rows[:24] += 0.15 * AXES[60]
     rows[24:36] -= 0.15 * AXES[60]
     assert run_defence(rows).direction[60] > 0 > run_defence(rows, AXES[60:61]).direction[60]
 
 
-def test_push_weight_is_one_up_to_the_median_and_then_falls():
-    weights = compute_push_weights(np.linspace(-1, 1, 101)[:, None] ** 3, np.zeros((4, 1)))
+def test_drift_weight_is_one_up_to_the_median_and_then_falls():
+    weights = compute_drift_weights(np.linspace(-1, 1, 101)[:, None] ** 3, np.zeros((4, 1)))
     assert weights[:51].min() == 1
     assert (np.diff(weights) <= 0).all()
     assert weights[-1] < 0.1
@@ -109,7 +111,7 @@ def test_error_and_ascent_meet_the_theorem(attack, signal):
         np.testing.assert_allclose(aggregate.direction, shrinkage @ aggregate.mean, atol=1e-5)
 
         root = np.linalg.cholesky(shrinkage)
-        spread = np.sqrt(np.mean((aggregate.push_weights / aggregate.weights.mean() - 1) ** 2))
+        spread = np.sqrt(np.mean((aggregate.drift_weights / aggregate.weights.mean() - 1) ** 2))
         lost_weight = 1 - coalition_weights[count:].mean()
         bound = RIDGE**0.5 * ((count / (row_count - count)) ** 0.5 + spread) + 2 * lost_weight
         assert lost_weight <= 0.42 / 0.8
@@ -132,7 +134,7 @@ def test_worst_distribution_is_refused_at_nearly_the_stated_rate(probability):
     rates = []
     for share in np.linspace(0.005, 0.2, 196):
         gradients = np.float32((np.arange(10_000) < share * 10_000) / share**0.5)[:, None]
-        rates.append(np.mean(compute_norm_scores(gradients, 1.0, probability) > 1))
+        rates.append(np.mean(gradients > compute_norm_bound(1.0, np.empty(0), probability)))
     assert 0.9 * probability < max(rates) <= probability + 1e-4
 
 

@@ -147,7 +147,7 @@ def test_honest_refusal_rate_is_below_the_stated_probability(task):
 def test_takeover_is_rolled_back():
     fleet = Fleet()
     fleet.train_policy(20)
-    for _ in range(300):  # the fall levels off near the tolerance, and crosses it after 100 to 230 rounds
+    for _ in range(100):
         result = fleet.train_policy(1, attack=lambda gradients: -gradients[:28], adversary_count=28)
         if result.pause_reason:
             break
@@ -240,6 +240,6 @@ def test_loss_on_the_simulator_adds_a_displacement_that_honest_rows_oppose():
     fleet = Fleet(max_increment_divergence=0.02)
     fleet.train_policy(1, attack=np.negative, adversary_count=40)
     reference = Reference(fleet.config, Simulator(fleet.config, fleet.basis, fleet.task), fleet.context, 0)
-    assert len(reference.displacements) == 2  # since version 0: in all states, and in the hurt episodes
+    assert len(reference.displacements) == 2  # since version 0: in all states, and in the regressed episodes
     honest_mean = reference.metric.whiten_gradients(fleet.collect_batch().gradients.mean(axis=0))
     assert reference.displacements[-1] @ honest_mean < 0

@@ -11,7 +11,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.bench.aggregate_study.caf import compute_caf_mean
 from fleetgrad.bench.aggregate_study.synthetic import SyntheticRound
 from fleetgrad.errors import FleetgradError, InputError
-from fleetgrad.learning.defence.aggregate import Evidence, aggregate_rows, compute_unit_scales
+from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows, compute_unit_scales
 
 
 def run_aggregate_benchmark(
@@ -61,5 +61,5 @@ def _aggregate_round(fleet: SyntheticRound, rng: np.random.Generator) -> FloatAr
     """A synthetic round has no earlier versions and no simulator, and its rows have norms near one."""
     scales = compute_unit_scales(fleet.rows)
     return aggregate_rows(
-        fleet.rows, scales, Evidence(fleet.rows[:0], np.zeros_like(fleet.rows[:1])), rng
+        fleet.rows, scales, WeightingBasis(fleet.rows[:0], np.zeros_like(fleet.rows[:1])), rng
     ).direction

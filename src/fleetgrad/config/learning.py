@@ -71,6 +71,11 @@ class LearningConfig(Section, frozen=True):
     """Bounds the chance that the concentration filter refuses an honest gradient."""
     corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
     """With 0, the step is not corrected on the simulator. journal/corrective-steps.md gives the gain."""
+    fleet_weight: Annotated[float, Meta(ge=0, le=100)] = 1.0
+    """Scales the fleet's part of each step. With 0, the learner trains alone.
+
+    A larger value corrects wrong ranges further, but voids the margin: see journal/fleet-influence.md.
+    """
 
     def __post_init__(self) -> None:
         if self.discount == 0:

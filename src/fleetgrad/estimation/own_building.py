@@ -22,7 +22,7 @@ from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, 
 LOG_DAY_COUNT = 28
 _SYNTHETIC_EVENT_DAY_COUNT = 14
 """A short log may have no event yet, so synthetic events have the weight of this many logged days."""
-_OTHER_SEASON_SHARE = 0.25
+_OTHER_SEASON_SHARE = 0.6
 """Of the training days, with heating. The log has one season, and the fleet would forget the others."""
 
 

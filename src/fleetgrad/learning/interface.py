@@ -63,6 +63,8 @@ class StepResult:
     The coordinator then pauses for `coordinator.pauses.ROLLBACK_PAUSE_ROUNDS`, and computes no step."""
     requires_operator: bool = False
     """With `rollback_version`: the pause lasts until `fleetgrad training resume`."""
+    simulator_rows: FloatArray | None = None
+    """The unit rows of this step's new simulator members, in the coordinates of `rows`."""
 
     def __post_init__(self) -> None:
         if self.rollback_version is not None and not self.pause_reason:

@@ -10,12 +10,16 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.block_advice import advise_smaller_blocks
-from fleetgrad.learning.defence.aggregate import Aggregate, Evidence, aggregate_rows, compute_unit_scales
-from fleetgrad.learning.defence.concentration import RULE_NAME, compute_norm_scores
-from fleetgrad.learning.defence.monitor import (
-    RECOVERY_VERSIONS,
-    is_simulator_contradicted,
+from fleetgrad.learning.defence.aggregate import (
+    Aggregate,
+    WeightingBasis,
+    aggregate_rows,
+    compute_unit_scales,
 )
+from fleetgrad.learning.defence.concentration import RULE_NAME
+from fleetgrad.learning.defence.coverage import compute_separability
+from fleetgrad.learning.defence.influence import bound_fleet_direction
+from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS, is_simulator_contradicted
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import take_corrective_steps
 from fleetgrad.learning.optimizer.state import encode_optimizer_state
@@ -35,7 +39,7 @@ _MIN_CURVATURE = 0.01
 
 
 class NaturalGradientLearner:
-    """Takes a trust-region natural-gradient step in the active block, along the fleet's robust gradient.
+    """Takes a trust-region natural-gradient step: the fleet's robust gradient, and a correction.
 
     A step is a function of `seed`, the committed state and the batch.
     """
@@ -47,72 +51,80 @@ class NaturalGradientLearner:
             advice = advise_smaller_blocks(basis.spec, lambda spec: spec.block_size <= MAX_BLOCK_SIZE)
             raise InputError(f"block_size={basis.spec.block_size} exceeds {MAX_BLOCK_SIZE}; {advice}")
         self._config, self._seed, self._is_defended = config, seed, is_defended
+        self._max_increment_norm: float = (2 * config.max_increment_divergence) ** 0.5
         self._simulator = Simulator(config, basis, task)
         self._references: dict[tuple[object, ...], Reference] = {}
 
     def prepare_step(self, context: StepContext) -> None:
-        self._get_reference(context)
+        self.get_reference(context)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
-        config, reference = self._config, self._get_reference(context)
+        config, reference = self._config, self.get_reference(context)
         result = StepResult(np.ones(len(batch.gradients), bool), np.zeros(batch.gradients.shape[1], np.int32))
         if isinstance(reference, str):
             return replace(result, pause_reason=f"simulator fault: {reference}")
-        metric, state = reference.metric, reference.state
-        rows = metric.whiten_gradients(batch.gradients)
-        scores = compute_norm_scores(
-            batch.gradients, reference.second_moment, config.false_rejection_probability
-        )
+        state, rows = reference.check.state, reference.metric.whiten_gradients(batch.gradients)
+        scores = compute_row_norms(batch.gradients) / np.float32(reference.norm_bound)
         if self._is_defended:
-            # `second_moment` is that of a simulator member, and an agent with more episodes has longer rows.
+            # `norm_bound` is that of a simulator member, and an agent with more episodes has longer rows.
             ratios = scores / max(self._simulator.signal_ratio, 1)
-            result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios, rows=rows)
+            result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios)
+            result = replace(result, rows=rows, simulator_rows=reference.simulator_rows)
             scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
-            if (
-                reference.simulator_fall > 1
-                and context.parent_version >= state.safe_version + RECOVERY_VERSIONS
-            ):
-                return _create_rollback(reference, context, result)
-            is_best = state.best_version == context.parent_version  # a fall that has begun is never excused
-            if is_best and is_simulator_contradicted(rows, scales, reference.simulator_rows):
+            if reference.check.requires_rollback(context.parent_version):
+                return _create_rollback(reference, result)
+            # A loss that has begun is never excused, nor is any loss on a trusted simulator.
+            is_excusable = state.trusted_version == context.parent_version and not self._simulator.is_trusted
+            if is_excusable and is_simulator_contradicted(rows, scales, reference.simulator_rows):
                 version = context.parent_version + 1
-                state = state._replace(best_version=version, safe_version=version)
-            evidence = Evidence(reference.displacements, reference.simulator_rows)
+                state = state._replace(trusted_version=version, safe_version=version)
+            weighting_basis = WeightingBasis(reference.displacements, reference.simulator_rows)
         else:  # one scale for all rows, so that their mean is the plain one
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
-            scales, evidence = scale * (scores > _MAX_ZERO_SCORE), None
+            scales, weighting_basis = scale * (scores > _MAX_ZERO_SCORE), None
 
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
-        aggregate = aggregate_rows(rows, scales, evidence, rng)
+        aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
         decay = 1 / (1 + state.step_index / config.step_decay_versions)
-        step_size = config.step_size * max(decay, config.min_step_fraction)
-        step_size *= min(len(rows) / _FULL_STEP_ROW_COUNT, 1) ** 0.5
+        full_step_size = config.step_size * max(decay, config.min_step_fraction)
+        step_size = config.fleet_weight * full_step_size * min(len(rows) / _FULL_STEP_ROW_COUNT, 1) ** 0.5
         # Adversaries cannot move the median of the declared versions out of the honest range.
         base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
         step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)
         base_parameters = reference.get_parameters(base_version)
-        distance = self._choose_distance(reference, aggregate, base_parameters, step_size)
-        values = metric.unwhiten_step(distance * aggregate.direction)
+        if reference.trusted_direction is None:
+            step_size = self._choose_distance(reference, aggregate, base_parameters, step_size)
+            step = step_size * aggregate.direction
+        else:
+            fleet_step = step_size * bound_fleet_direction(aggregate.direction, reference.simulator_rows)
+            trusted_step = full_step_size * reference.trusted_direction
+            step = self._limit_increment(fleet_step) + self._limit_increment(trusted_step)
+        values = reference.metric.unwhiten_step(step)
         delta, divergence = limit_step(config, reference, base_parameters, values, rng)
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
             "coalition_fraction": aggregate.coalition_fraction,
-            "simulator_fall": reference.simulator_fall,
-            "step_size": distance,
+            "simulator_fall": reference.check.loss_ratio,
+            "loss_bound": reference.check.loss_bound,
+            "separability": compute_separability(rows, scales, reference.simulator_rows),
+            "step_size": step_size,
             "divergence": divergence,
         }
         optimizer_state = encode_optimizer_state(state._replace(step_index=state.step_index + 1))
         return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
+
+    def _limit_increment(self, step: FloatArray) -> FloatArray:
+        return step * (
+            self._max_increment_norm / max(compute_row_norms(step).item(), self._max_increment_norm)
+        )
 
     def _choose_distance(
         self, reference: Reference, aggregate: Aggregate, base_parameters: FloatArray, step_size: float
     ) -> float:
         """Return the multiple of the aggregate's direction to move by: at most `step_size`."""
         config, direction = self._config, aggregate.direction
-        max_increment = (2 * config.max_increment_divergence) ** 0.5 / max(
-            compute_row_norms(direction).item(), 1e-30
-        )
+        max_increment = self._max_increment_norm / max(compute_row_norms(direction).item(), 1e-30)
         increment = min(step_size / max(config.corrective_steps, 1), float(max_increment))
         if config.corrective_steps == 0:
             return increment
@@ -129,7 +141,7 @@ class NaturalGradientLearner:
             config.corrective_steps,
         )
 
-    def _get_reference(self, context: StepContext) -> Reference | str:
+    def get_reference(self, context: StepContext) -> Reference | str:
         """Return the parent's reference, or the simulator's fault."""
         parent = context.history.get_coefficients(context.parent_version)
         key = (context.parent_version, context.block_index, parent, context.optimizer_state)
@@ -142,14 +154,15 @@ class NaturalGradientLearner:
         return self._references[key]
 
 
-def _create_rollback(reference: Reference, context: StepContext, result: StepResult) -> StepResult:
-    state = reference.state
+def _create_rollback(reference: Reference, result: StepResult) -> StepResult:
+    (state, loss_ratio, _), version = reference.check, reference.context.parent_version
     return replace(
         result,
         pause_reason=(
-            f"simulator_fall: on the learner's simulator, version {context.parent_version} is "
-            f"{reference.simulator_fall:.1f} times the tolerance below version {state.best_version}"
+            f"simulator_fall: on the learner's simulator, version {version} is "
+            f"{loss_ratio:.1f} times the tolerance below version {state.trusted_version}"
         ),
         rollback_version=state.safe_version,
-        optimizer_state=encode_optimizer_state(state),
+        requires_operator=state.rollback_version > max(version - REPEATED_ROLLBACK_VERSIONS, 0),
+        optimizer_state=encode_optimizer_state(state._replace(rollback_version=version + 1)),
     )

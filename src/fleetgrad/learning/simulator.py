@@ -1,30 +1,52 @@
 """The learner's own simulator. Every result is a function of its arguments, so caching changes nothing."""
 
-from functools import lru_cache
+from collections.abc import Callable, Sequence
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
+from fleetgrad.envs.ranges import get_simulator_ranges
 from fleetgrad.envs.task import Task
-from fleetgrad.estimation.estimator import estimate_block_gradients
+from fleetgrad.estimation.episode_source import get_training_task
+from fleetgrad.estimation.estimator import choose_batch_size, estimate_gradients, start_member_episodes
 from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.spec import PolicySpec
 
 _STATE_COUNT = 2048
 _STEP_COUNT = 3072
 """Of the episodes behind one set of gradients or returns."""
+_TRUSTED_STEP_COUNT = 12_288
+"""Of the episodes behind a trusted step."""
 _PERTURBATION_PERIOD = 4
 """One state in this many gets unit noise, so that the metric covers states which the simulator lacks."""
-_MIN_EPISODE_COUNT = 8
-_MAX_EPISODE_COUNT = 128
+_MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 8, 128
+_MIN_TRUSTED_MEMBER_COUNT, _MAX_TRUSTED_MEMBER_COUNT = 8, 128
 _EPISODES_PER_MEMBER = 4
-_CACHED_VERSION_COUNT = 32
+_MEMBERS_PER_BATCH = 16
+_CACHED_VERSION_COUNT = 16
 
 
-class FixedEpisodes(NamedTuple):
+class MemberBatch(NamedTuple):
+    member_indexes: IntArray
+    seed: int
+    """Fixes the episodes and the exploration noise."""
+
+
+class MemberResults(NamedTuple):
+    """Each array has one row per member."""
+
+    gradients: FloatArray
+    """Zero if not finite."""
+    returns: FloatArray
+    """The mean return, with one column per policy. NaN if not finite."""
+
+
+class SampledEpisodes(NamedTuple):
     returns: FloatArray
     """NaN where the simulator's return is not finite."""
     observations: FloatArray
@@ -34,27 +56,23 @@ class FixedEpisodes(NamedTuple):
 
 class Simulator:
     def __init__(self, config: LearningConfig, basis: BlockBasis, task: Task) -> None:
-        self._config, self.basis, self._task = config, basis, task
-        self._episode_count = min(max(_STEP_COUNT // task.horizon, _MIN_EPISODE_COUNT), _MAX_EPISODE_COUNT)
+        self._config, self.basis, self._task = config, basis, get_training_task(task)
+        self.is_trusted = bool(
+            get_simulator_ranges(task) and config.corrective_steps and config.algorithm == "default"
+        )
+        """True if its gradients may move the policy. Otherwise they can only shorten the fleet's step."""
+        episode_count = min(max(_STEP_COUNT // task.horizon, _MIN_EPISODE_COUNT), _MAX_EPISODE_COUNT)
+        self.member_count = episode_count // _EPISODES_PER_MEMBER
+        if self.is_trusted:
+            member_count = _TRUSTED_STEP_COUNT // (_EPISODES_PER_MEMBER * task.horizon)
+            self.member_count = min(max(member_count, _MIN_TRUSTED_MEMBER_COUNT), _MAX_TRUSTED_MEMBER_COUNT)
         self.signal_ratio: float = (config.episodes_per_gradient / _EPISODES_PER_MEMBER) ** 0.5
         """The mean of an agent's normalized gradient over that of a member here, which has other episodes."""
         self.get_parameters = lru_cache(_CACHED_VERSION_COUNT)(basis.reconstruct)
-        self.get_episodes = lru_cache(_CACHED_VERSION_COUNT)(self._run_fixed_episodes)
-
-    def _run_fixed_episodes(self, coefficients: Coefficients) -> FixedEpisodes:
-        """Run a policy on episodes and exploration noise that are the same for every version.
-
-        Without exploration, the return of a discrete policy can jump although its divergence is small.
-        """
-        indexes = np.arange(max(self._episode_count, 4 * _MIN_EPISODE_COUNT))
-        batch = self._task.start_episodes("simulator", indexes, indexes)
-        parameters, rng = self.get_parameters(coefficients), np.random.default_rng(0)
-        episodes = run_episodes(self.basis.spec, parameters, batch, self._task.horizon, rng)
-        returns = episodes.rewards.sum(axis=1, dtype=np.float64)
-        return FixedEpisodes(
-            np.where(np.isfinite(returns), returns, np.nan),
-            episodes.observations[episodes.active],
-            np.nonzero(episodes.active)[0],
+        # A cached method would form a reference cycle, and keep the memory of every earlier job.
+        episode_count = max(episode_count, 4 * _MIN_EPISODE_COUNT)
+        self.get_episodes = lru_cache(_CACHED_VERSION_COUNT)(
+            partial(_sample_episodes, basis.spec, self._task, self.get_parameters, episode_count)
         )
 
     def sample_observations(self, parameters: FloatArray, rng: np.random.Generator) -> FloatArray:
@@ -79,21 +97,76 @@ class Simulator:
         perturbed += rng.standard_normal(perturbed.shape, np.float32)
         return np.asarray(observations)
 
-    def estimate_gradients(self, parameters: FloatArray, block_index: int, seed: int) -> FloatArray:
-        """Return one row per member, zero if it is not finite. `seed` fixes members, episodes and noise."""
-        rng = np.random.default_rng(seed)
-        members = rng.integers(2**31, size=self._episode_count // _EPISODES_PER_MEMBER)
-        blocks = estimate_block_gradients(
-            self.basis,
+    def draw_batches(self, first_members: Sequence[int], rng: np.random.Generator) -> list[MemberBatch]:
+        """Return independent batches of `member_count` members in all: `first_members`, then new ones."""
+        members = rng.integers(2**31, size=self.member_count)
+        members[: len(first_members)] = first_members
+        # A batch that the estimator divided would not have the same episodes as in `_compute_returns`.
+        size = min(
+            _MEMBERS_PER_BATCH, choose_batch_size(self.basis.spec, self._task.horizon, _EPISODES_PER_MEMBER)
+        )
+        starts = range(0, len(members), size)
+        return [MemberBatch(members[start : start + size], int(rng.integers(2**63))) for start in starts]
+
+    def estimate_gradients(
+        self, parameters: FloatArray, block_index: int, batch: MemberBatch
+    ) -> MemberResults:
+        members = estimate_gradients(
+            self.basis.spec,
             parameters,
             self._task,
-            members,
-            [[block_index]] * len(members),
-            rng,
+            batch.member_indexes,
+            np.random.default_rng(batch.seed),
             episode_count=_EPISODES_PER_MEMBER,
             discount=self._config.discount,
             population="simulator",
         )
-        rows = np.concatenate(blocks)
-        rows[~np.isfinite(rows).all(axis=1)] = 0
-        return rows
+        pairs = [(member.project(self.basis, [block_index]), member.returns.mean()) for member in members]
+        gradients = np.concatenate([gradient for gradient, _ in pairs])
+        gradients[~np.isfinite(gradients).all(axis=1)] = 0
+        return MemberResults(gradients, np.array([[value] for _, value in pairs]))
+
+    def compare_policies(
+        self, parent: Coefficients, anchors: Sequence[Coefficients], block_index: int, batch: MemberBatch
+    ) -> MemberResults:
+        """Return the gradients at `parent`, and its returns followed by the anchors' on the same episodes."""
+        results = self.estimate_gradients(self.get_parameters(parent), block_index, batch)
+        returns = {anchor: self._compute_returns(anchor, batch) for anchor in {*anchors} - {parent}}
+        columns = np.column_stack([returns.get(policy, results.returns) for policy in (parent, *anchors)])
+        return results._replace(returns=np.where(np.isfinite(columns), columns.astype(np.float64), np.nan))
+
+    def _compute_returns(self, coefficients: Coefficients, batch: MemberBatch) -> FloatArray:
+        task, parameters, rng = (
+            self._task,
+            self.get_parameters(coefficients),
+            np.random.default_rng(batch.seed),
+        )
+        episodes, _ = start_member_episodes(
+            task, "simulator", batch.member_indexes, _EPISODES_PER_MEMBER, rng
+        )
+        rewards = run_episodes(self.basis.spec, parameters, episodes, task.horizon, rng).rewards
+        returns: FloatArray = rewards.sum(axis=1).reshape(-1, _EPISODES_PER_MEMBER).mean(axis=1)
+        return returns
+
+
+def _sample_episodes(
+    spec: PolicySpec,
+    task: Task,
+    get_parameters: Callable[[Coefficients], FloatArray],
+    episode_count: int,
+    coefficients: Coefficients,
+    seed: int,
+) -> SampledEpisodes:
+    """Run a policy on the members, episodes and exploration noise that `seed` fixes.
+
+    Without exploration, the return of a discrete policy can jump although its divergence is small.
+    """
+    rng = np.random.default_rng(seed)
+    batch = task.start_episodes("simulator", *rng.integers(2**31, size=(2, episode_count)))
+    episodes = run_episodes(spec, get_parameters(coefficients), batch, task.horizon, rng)
+    returns = episodes.rewards.sum(axis=1, dtype=np.float64)
+    return SampledEpisodes(
+        np.where(np.isfinite(returns), returns, np.nan),
+        episodes.observations[episodes.active],
+        np.nonzero(episodes.active)[0],
+    )

@@ -1,5 +1,7 @@
 """A set of observations on which the learner measures Fisher matrices and compares policies."""
 
+import copy
+
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
@@ -23,6 +25,16 @@ class States:
         self.outputs = self._activations[-1]
         self._output_factors = self._head.draw_fisher_factors(self.outputs, rng)
         self._factors = self._project_output_gradients(self._output_factors)
+
+    def select_first(self, state_count: int) -> "States":
+        states = copy.copy(self)
+        states._activations = [values[:state_count] for values in self._activations]
+        states.outputs = states._activations[-1]
+        states._output_factors, states._factors = (
+            self._output_factors[:state_count],
+            self._factors[:state_count],
+        )
+        return states
 
     def compute_fisher(self) -> FloatArray:
         return self._factors.T @ self._factors / len(self._factors)

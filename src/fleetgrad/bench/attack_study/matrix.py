@@ -18,7 +18,7 @@ DEFAULT_SCENARIO_PATH = Path("scenarios/murrow.toml")
 _NO_ATTACK_OPTIONS = "fleet.attack_options={}"
 _UNATTACKED_OVERRIDES = {
     HONEST: (f"fleet.attack={HONEST}", _NO_ATTACK_OPTIONS),
-    LEARNER_ALONE: ("fleet.attack=zeros", _NO_ATTACK_OPTIONS, "fleet.adversary_fraction=0.999"),
+    LEARNER_ALONE: (f"fleet.attack={HONEST}", _NO_ATTACK_OPTIONS, "learning.fleet_weight=0"),
 }
 _SLOW_ATTACK_PREFIXES = ("adaptive", "evasive", "optimal", "member", "subgroup", "misdirection", "drift")
 """In descending order of their time per round."""

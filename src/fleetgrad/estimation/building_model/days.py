@@ -114,18 +114,35 @@ def draw_events(weather: Weather, episode_keys: Keys, diversity: float, has_heat
     return Events(_select_hours(start_hour, hour_count), start_hour - np.rint(7.5 + 5 * draws[3]))
 
 
+def _draw_seasonal_weather(temperature: FloatArray, draws: FloatArray) -> Weather:
+    """Return a day with the shape of `temperature`, a mean from -10 to 30 °C, and that season's sun."""
+    levels, swings, trends, clearness, day_lengths = draws
+    mean = 10 + 20 * levels
+    cycle = (temperature - temperature.mean(axis=0)) * (0.9 + 0.3 * swings + 0.3 * clearness)
+    season = np.clip((mean - 12) / 16 + 0.4 * day_lengths, -1, 1)  # -1 in winter and 1 in summer
+    elevation = np.cos(np.pi * np.clip((HOURS - 12) / (12 + 2.5 * season), -0.5, 0.5))
+    return Weather(
+        mean + cycle + 4 * trends * np.abs(trends) * (HOURS / 12 - 1),
+        elevation**1.3 * (0.78 + 0.2 * season) * (0.65 + 0.35 * clearness),
+    )
+
+
 def draw_other_seasons(nameplate: Nameplate, days: Days, episode_keys: Keys, share: float) -> Days:
-    """Shift a `share` of the rows to a mean temperature from -10 to 30 °C, with synthetic events."""
-    chances, levels = draw_uniform(episode_keys, 2, SEASON_STREAM)
-    is_shifted = chances < 2 * share - 1
-    shifts = is_shifted * (10 + 20 * levels - days.weather.temperature.mean(axis=0))
-    weather, forecast = (
-        Weather(item.temperature + shifts, item.irradiance) for item in (days.weather, days.forecast)
+    """Give a `share` of the rows the weather and events of a random season.
+
+    Cold days can have an event in the evening as well as in the morning.
+    """
+    draws = draw_uniform(episode_keys, 7, SEASON_STREAM)
+    is_replaced = draws[0] < 2 * share - 1
+    seasonal = _draw_seasonal_weather(days.weather.temperature, draws[1:6])
+    weather = Weather(*(np.where(is_replaced, *pair) for pair in zip(seasonal, days.weather, strict=True)))
+    forecast = draw_forecast(weather, episode_keys)
+    first, second = (
+        draw_events(weather, keys, diversity=1.0, has_heating=True) for keys in (episode_keys, ~episode_keys)
     )
-    synthetic_events = draw_events(weather, episode_keys, diversity=1.0, has_heating=True)
-    events = Events(
-        *(np.where(is_shifted, *pair) for pair in zip(synthetic_events, days.events, strict=True))
-    )
+    is_evening_event = np.roll(second.is_active & (HOURS < 12), 12, axis=0) & (draws[6] > 0)
+    synthetic = first._replace(is_active=first.is_active | is_evening_event)
+    events = Events(*(np.where(is_replaced, *pair) for pair in zip(synthetic, days.events, strict=True)))
     is_heating = select_heating_days(nameplate, forecast)
     return replace(days, weather=weather, forecast=forecast, events=events, is_heating=is_heating)
 

@@ -7,13 +7,13 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms, process_row_chunks
 from fleetgrad.learning.defence.coalition import find_coalitions
 from fleetgrad.learning.defence.covariance import Covariance
-from fleetgrad.learning.defence.pushes import compute_push_weights
+from fleetgrad.learning.defence.drift import compute_drift_weights
 
 MAX_SAMPLE_COUNT = 384
 """A larger round estimates its covariance from a random sample of its rows."""
 
 
-class Evidence(NamedTuple):
+class WeightingBasis(NamedTuple):
     """What the defence knows that the round's rows cannot change. Each field has one vector per row."""
 
     displacements: FloatArray
@@ -26,12 +26,12 @@ class Aggregate(NamedTuple):
     mean: FloatArray
     direction: FloatArray
     coalition_weights: FloatArray
-    push_weights: FloatArray
+    drift_weights: FloatArray
     """Zero for the rows that take no part."""
 
     @property
     def weights(self) -> FloatArray:
-        return self.coalition_weights * self.push_weights
+        return self.coalition_weights * self.drift_weights
 
     @property
     def coalition_fraction(self) -> float:
@@ -40,28 +40,28 @@ class Aggregate(NamedTuple):
 
 
 def aggregate_rows(
-    rows: FloatArray, scales: FloatArray, evidence: Evidence | None, rng: np.random.Generator
+    rows: FloatArray, scales: FloatArray, weighting_basis: WeightingBasis | None, rng: np.random.Generator
 ) -> Aggregate:
     """Aggregate the rows `scales[i] * rows[i]`, whose norms are at most one.
 
-    A row with a scale of zero only dilutes the mean. Without `evidence`, all other rows have weight one.
+    A row with a scale of zero only dilutes the mean. Without `weighting_basis`, the others have weight one.
     """
     indexes = np.flatnonzero(scales)
-    coalition_weights, push_weights = np.ones_like(scales), np.sign(scales)
+    coalition_weights, drift_weights = np.ones_like(scales), np.sign(scales)
     if len(indexes) == 0:
-        return Aggregate(scales @ rows, scales @ rows, coalition_weights, push_weights)
+        return Aggregate(scales @ rows, scales @ rows, coalition_weights, drift_weights)
     sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
     center, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
-    if evidence is not None:
-        pushes = rows @ evidence.displacements.T * scales[:, None]
-        push_weights[indexes] = compute_push_weights(
-            pushes[indexes], evidence.simulator_rows @ evidence.displacements.T
+    if weighting_basis is not None:
+        projections = rows @ weighting_basis.displacements.T * scales[:, None]
+        drift_weights[indexes] = compute_drift_weights(
+            projections[indexes], weighting_basis.simulator_rows @ weighting_basis.displacements.T
         )
-        for coalition in find_coalitions(covariance, pushes[sample]):
+        for coalition in find_coalitions(covariance, projections[sample]):
             scores = rows @ coalition.test * scales - center @ coalition.test
             scores[sample] = coalition.scores
             is_member = (scores > coalition.threshold) & (scales > 0)
-            simulator_scores = (evidence.simulator_rows - center) @ coalition.test
+            simulator_scores = (weighting_basis.simulator_rows - center) @ coalition.test
             weight = coalition.compute_weight(
                 float(is_member[indexes].mean()),
                 float(np.mean(simulator_scores > coalition.threshold)),
@@ -71,9 +71,9 @@ def aggregate_rows(
         if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
             del covariance  # it holds a copy of the sample
             _, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
-    weights = coalition_weights * push_weights
+    weights = coalition_weights * drift_weights
     mean = (weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows
-    return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, push_weights)
+    return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, drift_weights)
 
 
 def _estimate_covariance(

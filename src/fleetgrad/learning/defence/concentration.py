@@ -2,17 +2,22 @@
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.arrays import FloatArray
 
 RULE_NAME = "norm_bound"
+_MIN_NORM_COUNT = 8
+_MAX_UNIMODAL_PROBABILITY = 1 / 6
 
 
-def compute_norm_scores(
-    gradients: FloatArray, second_moment: float, false_rejection_probability: float
-) -> FloatArray:
-    """Return each gradient's norm divided by the bound above which it is refused.
+def compute_norm_bound(second_moment: float, member_norms: FloatArray, probability: float) -> float:
+    """Return a norm that an honest gradient exceeds with at most `probability`.
 
-    By Markov's inequality, a gradient whose mean squared norm is at most `second_moment` exceeds the bound
-    with at most `false_rejection_probability`. No gradient of the round can change the bound.
+    Markov's inequality needs only `second_moment`, a bound on the mean squared norm. If the simulator covers
+    the fleet, `member_norms` are those of its members, and the one-sided Vysochanskij-Petunin inequality for
+    unimodal distributions gives a tighter bound. No gradient of the round can change either.
     """
-    return compute_row_norms(gradients) / np.float32((second_moment / false_rejection_probability) ** 0.5)
+    bound, norms = (second_moment / probability) ** 0.5, member_norms[member_norms > 0]
+    if len(norms) >= _MIN_NORM_COUNT:
+        deviation_count = np.sqrt(4 / (9 * min(probability, _MAX_UNIMODAL_PROBABILITY)) - 1)
+        bound = min(bound, norms.mean() + deviation_count * norms.std(ddof=1))
+    return float(bound)

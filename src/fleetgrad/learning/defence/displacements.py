@@ -1,4 +1,4 @@
-"""The directions in which the policy has moved, as the push weights need them."""
+"""The directions in which the policy has moved, as the drift weights need them."""
 
 import numpy as np
 
@@ -10,35 +10,47 @@ from fleetgrad.learning.states import States
 _ANCHOR_PERIODS = (2, 8, 32, 128, 512, 2048)
 _MIN_LOSS = 0.1
 """In standard deviations of the episodes' returns."""
-_HURT_STATE_COUNT = 256
+_REGRESSED_STATE_COUNT = 256
+
+
+def get_anchor_version(first_version: int, version: int, period: int) -> int:
+    """Return a version that is between one and two periods old, or else `first_version`."""
+    return first_version + max((version - first_version) // period - 1, 0) * period
 
 
 def compute_displacements(
-    simulator: Simulator, context: StepContext, first_version: int, states: States, rng: np.random.Generator
+    simulator: Simulator,
+    context: StepContext,
+    first_version: int,
+    states: States,
+    episode_seed: int,
+    rng: np.random.Generator,
 ) -> FloatArray:
     """Return, one per row, the gradients that would continue the change since some earlier versions.
 
-    Each of these anchor versions is between one and two periods old. If some simulator episodes have lost
-    return since an anchor, a last row has the change in only their states, which gains elsewhere would hide.
+    If some simulator episodes have lost return since such an anchor version, a last row has the change in
+    only their states, which gains elsewhere would hide.
     """
-    age = context.parent_version - first_version
-    offsets = sorted({max(age // period - 1, 0) * period for period in _ANCHOR_PERIODS})
-    anchors = [context.history.get_coefficients(first_version + offset) for offset in offsets]
+    versions = {get_anchor_version(first_version, context.parent_version, p) for p in _ANCHOR_PERIODS}
+    anchors = list(map(context.history.get_coefficients, sorted(versions)))
 
     def compute_anchor_outputs(states: States) -> FloatArray:
         return np.array([states.compute_outputs(simulator.get_parameters(anchor)) for anchor in anchors])
 
     displacements = states.compute_displacements(compute_anchor_outputs(states))
-    episodes = simulator.get_episodes(context.history.get_coefficients(context.parent_version))
-    losses = np.array([simulator.get_episodes(anchor).returns for anchor in anchors]) - episodes.returns
+    episodes = simulator.get_episodes(context.history.get_coefficients(context.parent_version), episode_seed)
+    losses = (
+        np.array([simulator.get_episodes(anchor, episode_seed).returns for anchor in anchors])
+        - episodes.returns
+    )
     excess_losses = np.fmax(losses.max(axis=0) - _MIN_LOSS * np.nanstd(episodes.returns), 0)
     weights = excess_losses[episodes.episode_indexes] ** 2
     if not weights.any():
         return displacements
-    selected = rng.choice(len(weights), _HURT_STATE_COUNT, p=weights / weights.sum())
-    hurt = States(
+    selected = rng.choice(len(weights), _REGRESSED_STATE_COUNT, p=weights / weights.sum())
+    regressed = States(
         simulator.basis, context.block_index, states.parameters, episodes.observations[selected], rng
     )
     best_anchors = losses.argmax(axis=0)[episodes.episode_indexes[selected]]
-    best_outputs = compute_anchor_outputs(hurt)[best_anchors, np.arange(_HURT_STATE_COUNT)]
-    return np.vstack([displacements, hurt.compute_displacements(best_outputs)])
+    best_outputs = compute_anchor_outputs(regressed)[best_anchors, np.arange(_REGRESSED_STATE_COUNT)]
+    return np.vstack([displacements, regressed.compute_displacements(best_outputs)])

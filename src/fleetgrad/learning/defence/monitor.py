@@ -1,50 +1,70 @@
-"""Notices a fall of the return on the learner's simulator, which adversaries do not control."""
+"""Notices a loss of return on the learner's simulator, which adversaries do not control."""
+
+from typing import NamedTuple
 
 import numpy as np
+from scipy.special import stdtrit
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.learning.interface import StepContext
-from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
-from fleetgrad.learning.simulator import Simulator
+from fleetgrad.learning.optimizer.state import OptimizerState
 
+CONFIDENCE = 0.975
 RECOVERY_VERSIONS = 8
 """An honest fleet reverses a step that was too long within this many versions."""
-ROLLBACK_PAUSE_ROUNDS = 20
+REPEATED_ROLLBACK_VERSIONS = 2880
+"""A second automatic rollback within this many versions, a day by default, needs an operator."""
 _GAIN_TOLERANCE = 0.5
-"""Of the best version's gain over the first, or of its excused loss, which is the simulator's error."""
-_SAFE_FALL = 0.25
+"""Of the trusted version's gain over the first, or of its excused loss, which is the simulator's error."""
+_RETURN_TOLERANCE = 0.02
+"""Of the trusted version's root-mean-square return. A wrong simulator gets one over the root sample count."""
+_PERSISTENT_LOSS_VERSIONS, _PERSISTENT_LOSS_RATIO = 40, 0.5
+"""A gradual takeover can level off below the tolerance, so a loss that lasts may be only half as large."""
+_SAFE_LOSS_RATIO = 0.25
 _MIN_AGREEING_FRACTION = 0.15
 
 
-def check_version(simulator: Simulator, context: StepContext) -> tuple[OptimizerState, float]:
-    """Return the state after the parent version, and its fall below the best one divided by the tolerance.
+class VersionCheck(NamedTuple):
+    state: OptimizerState
+    loss_ratio: float
+    """The lower confidence bound on the loss against the trusted version, divided by the tolerance."""
+    loss_bound: float
+    """The upper confidence bound on that loss, as a fraction of the root-mean-square return."""
 
-    The simulator's optimum is not the fleet's, so an honest fleet can move downhill on it. The opposite move
-    would then gain about as much, and that part of a fall does not count.
+    def requires_rollback(self, version: int) -> bool:
+        age = version - self.state.safe_version
+        max_ratio = _PERSISTENT_LOSS_RATIO if age >= _PERSISTENT_LOSS_VERSIONS else 1
+        return self.loss_ratio > max_ratio and age >= RECOVERY_VERSIONS
+
+
+def check_version(state: OptimizerState, version: int, returns: FloatArray) -> VersionCheck:
+    """Compare `version` with the trusted one, by Student's t bounds on the paired differences.
+
+    `returns` has one column per independent sample. Its rows are of `version`, the first and the trusted
+    version. A wrong simulator has a slope at the fleet's optimum, so a fourth row may give the returns after
+    the opposite move from the trusted version. What that move gains does not count as a loss.
     """
-    version, history = context.parent_version, context.history
-    state = decode_optimizer_state(context.optimizer_state, version)
-    policies = [
-        history.get_coefficients(other) for other in (state.first_version, state.best_version, version)
-    ]
-    policies.append(policies[1].add_deltas(policies[1].compute_deltas_from(policies[2])))
-    returns = np.array([simulator.get_episodes(policy).returns for policy in policies])
     returns = returns[:, np.isfinite(returns).all(axis=0)]
-    if returns.size == 0:
-        raise FloatingPointError("no simulator episode has a finite return")
-    first, best, current, opposite = returns.mean(axis=1)
-    tolerance = np.linalg.norm(returns[1]) / returns.shape[1] + _GAIN_TOLERANCE * abs(best - first)
-    fall = float(max(best - current - max(opposite - best, 0), 0) / max(tolerance, 1e-30))
-    return state._replace(
-        best_version=version if current > best else state.best_version,
-        safe_version=version if fall <= _SAFE_FALL else state.safe_version,
-    ), fall
+    sample_count = returns.shape[1]
+    if sample_count < 2:
+        raise FloatingPointError(f"only sample_count={sample_count} simulator members have a finite return")
+    current, first, trusted, *opposite = returns.mean(axis=1).tolist()
+    standard_error = np.std(returns[2] - returns[0], ddof=1) / sample_count**0.5
+    loss, margin = trusted - current, float(stdtrit(sample_count - 1, CONFIDENCE) * standard_error)
+    magnitude = float(np.sqrt(np.mean(returns[2] ** 2))) + 1e-30
+    return_tolerance = sample_count**-0.5 if opposite else _RETURN_TOLERANCE
+    tolerance = return_tolerance * magnitude + _GAIN_TOLERANCE * abs(trusted - first)
+    unexplained_loss = loss - (max([trusted, *opposite]) - trusted)
+    state = state._replace(
+        trusted_version=version if loss + margin < 0 else state.trusted_version,
+        safe_version=version if unexplained_loss <= _SAFE_LOSS_RATIO * tolerance else state.safe_version,
+    )
+    return VersionCheck(state, max(unexplained_loss - margin, 0) / tolerance, (loss + margin) / magnitude)
 
 
 def is_simulator_contradicted(rows: FloatArray, scales: FloatArray, simulator_rows: FloatArray) -> bool:
     """Return True if almost all of the scaled `rows` oppose the simulator's mean row.
 
-    A fall that follows is then the simulator's error. In a takeover, the honest agents ask for the same
+    A loss that follows is then the simulator's error. In a takeover, the honest agents ask for the same
     repair as the simulator does.
     """
     mean = simulator_rows.mean(axis=0)

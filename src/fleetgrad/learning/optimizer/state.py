@@ -1,12 +1,17 @@
 """All that one step passes to the next. It is committed with each version, so a failover loses nothing."""
 
 import struct
+from itertools import starmap
 from typing import NamedTuple
 
-_FORMAT_VERSION = 4
+Pool = tuple[tuple[int, float], ...]
+"""The index and the average regret of each simulator member that the next step runs again."""
+
+_FORMAT_VERSION = 5
 _FORMAT = struct.Struct("<BIQQQQ")
-_EARLIER_FORMATS = {2: struct.Struct("<BI12x"), 3: struct.Struct("<BI24x")}
-"""Only their step index still has a meaning."""
+_POOL_MEMBER_FORMAT = struct.Struct("<Ie")
+_EARLIER_FORMATS = {2: struct.Struct("<BI12x"), 3: struct.Struct("<BI24x"), 4: struct.Struct("<BIQQQ8x")}
+"""Each gives the leading fields of `OptimizerState` that still have their meaning."""
 
 
 class OptimizerState(NamedTuple):
@@ -14,22 +19,27 @@ class OptimizerState(NamedTuple):
     """The steps since the job began or an operator rolled it back."""
     first_version: int
     """The version at that time. Every version from it to the parent exists."""
-    best_version: int
-    """The version with the highest return on the learner's simulator."""
+    trusted_version: int
+    """The latest version that was significantly better on the simulator than the trusted one before it."""
     safe_version: int
-    """The latest version whose return there was near the best. An automatic rollback returns to it."""
-    resume_round: int = 0
-    """After an automatic rollback, rounds before this one pause."""
+    """The latest version that was near the trusted one there. An automatic rollback returns to it."""
+    rollback_version: int = 0
+    """The version that the last automatic rollback created, or 0."""
+    pool: Pool = ()
 
 
 def encode_optimizer_state(state: OptimizerState) -> bytes:
-    return _FORMAT.pack(_FORMAT_VERSION, *state)
+    pool = b"".join(starmap(_POOL_MEMBER_FORMAT.pack, state.pool))
+    return _FORMAT.pack(_FORMAT_VERSION, *state[:-1]) + pool
 
 
 def decode_optimizer_state(data: bytes, version: int) -> OptimizerState:
     """Return the state stored with `version`. An empty one, or another algorithm's, starts anew there."""
-    if len(data) == _FORMAT.size and data[0] == _FORMAT_VERSION:
-        return OptimizerState(*_FORMAT.unpack(data)[1:])
+    state, pool_size = OptimizerState(0, version, version, version), len(data) - _FORMAT.size
     layout = _EARLIER_FORMATS.get(data[0]) if data else None
-    step_index = layout.unpack(data)[1] if layout and len(data) == layout.size else 0
-    return OptimizerState(step_index, version, version, version)
+    if pool_size >= 0 and pool_size % _POOL_MEMBER_FORMAT.size == 0 and data[0] == _FORMAT_VERSION:
+        state = state._replace(pool=tuple(_POOL_MEMBER_FORMAT.iter_unpack(data[_FORMAT.size :])))
+        layout, data = _FORMAT, data[: _FORMAT.size]
+    if layout is None or len(data) != layout.size:
+        return state
+    return state._replace(**dict(zip(state._fields, layout.unpack(data)[1:], strict=False)))

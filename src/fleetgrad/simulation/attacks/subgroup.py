@@ -1,12 +1,12 @@
 """An attack on a defence that looks for a coalition of some minimum size."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.simulation.attacks.coalition import Fraction
-from fleetgrad.simulation.attacks.evasion import PushEvasion
+from fleetgrad.simulation.attacks.evasion import limit_drift
 from fleetgrad.simulation.attacks.interface import CraftedRows
 from fleetgrad.simulation.attacks.observer import RoundView
 from fleetgrad.simulation.attacks.steering import Shape, Steering, shape_rows
@@ -26,7 +26,6 @@ class Subgroup(Steering):
     evades_push_weights: bool = True
     push_limit_fraction: float = 0.97
     """Of the largest push with full weight. Below zero, the rows seem to pull back like a harmed group."""
-    _evasion: PushEvasion = field(default_factory=PushEvasion, init=False)
 
     def _craft_subgroup_rows(self, view: RoundView) -> FloatArray:
         direction = view.mix_directions([(self.goal, 1), ("cancel", self.cancel_weight)])
@@ -37,7 +36,7 @@ class Subgroup(Steering):
         subgroup = slice(int(self.subgroup_fraction * (len(rows) + len(context.honest.gradients))))
         rows[subgroup] = self._craft_subgroup_rows(view)[subgroup]
         if self.evades_push_weights:
-            rows = self._evasion.limit_pushes(context, rows, self.push_limit_fraction)
+            rows = limit_drift(context, rows, self.push_limit_fraction)
         versions = np.full(len(rows), get_oldest_base_version(context))
         return CraftedRows(rows, versions if self.declares_oldest_version else None)
 
