@@ -47,6 +47,23 @@ class TrackingTask:
         return TrackingEpisodes(observations, 0.5)
 
 
+class GroupedTask(TrackingTask):
+    """The second observation shows the group. A twentieth of the members need the opposite action."""
+
+    def __init__(self, gains=(0.3, 0.7)):
+        self.simulator_ranges = {"gain": gains}
+
+    def start_episodes(self, population, member_indexes, episode_seeds):
+        observations = super().start_episodes("fleet", member_indexes, episode_seeds)._observations
+        is_rare = member_indexes % 20 == 19
+        observations[..., 1] = 2 * is_rare
+        fractions = draw_uniform(derive_member_keys(0, population, member_indexes), 1)[0]
+        gains = (
+            np.interp(fractions, (-1, 1), self.simulator_ranges["gain"]) if population == "simulator" else 0.5
+        )
+        return TrackingEpisodes(observations, np.where(is_rare, -gains, gains))
+
+
 class SparseEpisodes(TrackingEpisodes):
     def step(self, actions):
         finished = super().step(actions)[1]

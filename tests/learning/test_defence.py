@@ -2,15 +2,16 @@
 
 import numpy as np
 import pytest
-from fleetgrad.learning.defence.drift import compute_drift_weights
 
 from fleetgrad.arrays import compute_row_norms
 from fleetgrad.bench.aggregate import run_aggregate_benchmark
 from fleetgrad.learning.defence.aggregate import MAX_SAMPLE_COUNT, WeightingBasis, aggregate_rows
 from fleetgrad.learning.defence.concentration import compute_norm_bound
-from fleetgrad.learning.defence.influence import DIRECT_GAIN, MAX_VOTE, VOTE_GAIN, bound_fleet_direction
-from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.covariance import RIDGE
+from fleetgrad.learning.defence.coverage import compute_separability
+from fleetgrad.learning.defence.drift import compute_drift_weights
+from fleetgrad.learning.defence.influence import DIRECT_GAIN, MAX_VOTE, VOTE_GAIN, bound_fleet_direction
+from fleetgrad.simulation.attacks.optimal_rows import optimize_rows
 
 WIDTH = 100
 AXES = np.eye(WIDTH, dtype=np.float32)
@@ -114,11 +115,66 @@ def test_error_and_ascent_meet_the_theorem(attack, signal):
         spread = np.sqrt(np.mean((aggregate.drift_weights / aggregate.weights.mean() - 1) ** 2))
         lost_weight = 1 - coalition_weights[count:].mean()
         bound = RIDGE**0.5 * ((count / (row_count - count)) ** 0.5 + spread) + 2 * lost_weight
-        assert lost_weight <= 0.42 / 0.8
+        assert lost_weight <= 0.35
         assert np.linalg.norm((aggregate.mean - honest_mean) @ root) <= bound
         assert np.linalg.norm(honest_mean - population_mean) <= sampling_bound
         length = np.linalg.norm(population_mean @ root)
         assert aggregate.direction @ population_mean >= length * (length - bound - sampling_bound)
+
+
+@pytest.mark.parametrize("attack", ATTACKS)
+@pytest.mark.parametrize("signal", [0, 0.1, 0.7])
+def test_adversaries_add_no_more_to_the_direction_than_the_theorem_allows(attack, signal):
+    for seed in range(4):
+        rows = draw_rows(250, seed, signal)
+        rows[:50] = ATTACKS[attack](rows[:50], rows[50:])
+        aggregate, rows = run_defence(rows, AXES[[0, 50, 70][:seed]]), clip_rows(rows)
+        weights, squares = aggregate.weights, aggregate.drift_weights**2
+        shrinkage = compute_shrinkage(rows, aggregate.coalition_weights)
+        error = aggregate.direction - shrinkage @ np.average(rows[50:], axis=0, weights=weights[50:])
+        odds = weights[:50].sum() / weights[50:].sum()
+        bound = np.sqrt(RIDGE * 250 * (squares[:50].sum() + odds**2 * squares[50:].sum())) / (
+            2 * weights.sum()
+        )
+        assert np.linalg.norm(error) <= bound < 0.07
+
+
+def test_optimal_attack_nearly_attains_the_bound_without_weights():
+    rng, honest = np.random.default_rng(0), np.pad(draw_rows(100, signal=0), ((0, 0), (0, 800)))
+    honest = np.vstack([honest, -honest]) / np.tile(compute_row_norms(honest), 2)[:, None]
+    target = np.eye(900, dtype=np.float32)[-1]
+    rows = np.vstack([optimize_rows(honest, target, 50, RIDGE, rng), honest])
+    direction = aggregate_rows(rows, np.ones(250, np.float32), None, rng).direction
+    assert 0.98 < direction @ target / (np.sqrt(RIDGE * 50 / 200) / 2) <= 1.0001
+
+
+def test_fleet_has_little_influence_along_an_axis_that_few_members_have():
+    member_rows = np.vstack([AXES[:1].repeat(30, axis=0), AXES[1:71]])
+    gains = [1000 * bound_fleet_direction(AXES[axis] / 1000, member_rows)[axis] for axis in (0, 1, 99)]
+    assert gains == pytest.approx(DIRECT_GAIN + VOTE_GAIN * np.array([0.3, 0.01, 0]), rel=1e-4)
+
+
+def test_whole_fleet_cannot_exceed_the_largest_vote():
+    member_rows = AXES[:20]
+    assert bound_fleet_direction(AXES[0], member_rows)[0] == pytest.approx(DIRECT_GAIN + MAX_VOTE / 20)
+
+
+@pytest.mark.parametrize("probability", [0.02, 0.1])
+def test_worst_unimodal_distribution_is_refused_at_nearly_the_stated_rate(probability):
+    """The Vysochanskij-Petunin inequality is tight for a point mass with a uniform tail."""
+    rates, quantiles = [], np.linspace(0, 1, 50_000)
+    for tail_share in np.linspace(0.01, 0.5, 50):
+        norms = 1 + np.maximum(1 - quantiles / tail_share, 0)
+        rates.append(np.mean(norms > compute_norm_bound(np.mean(norms**2), norms, probability)))
+    assert 0.95 * probability < max(rates) <= probability + 1e-4
+
+
+def test_separability_shows_a_shifted_majority_but_not_a_fifth_of_outliers():
+    member_rows, rows, scales = draw_rows(100, 1), draw_rows(250), np.ones(250, np.float32)
+    assert compute_separability(rows, scales, member_rows) < 0.62
+    assert compute_separability(rows + 0.15 * AXES[30], scales, member_rows) > 0.9
+    rows[:50] = AXES[30]
+    assert compute_separability(rows, scales, member_rows) < 0.7
 
 
 def test_error_bound_without_weights_is_nearly_attained():

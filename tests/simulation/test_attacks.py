@@ -164,7 +164,7 @@ def test_trigger_direction_lowers_the_action_mostly_during_events(context):
     assert changes[is_event].mean() < min(0, changes[~is_event].mean())
 
 
-def test_adaptive_attack_removes_the_gain_of_the_unfiltered_step():
+def test_adaptive_attack_makes_the_unfiltered_step_lower_the_return():
     context = create_context("learning.algorithm=unfiltered", "learning.episodes_per_gradient=4")
     basis, members = context.basis, np.arange(500)
     crafted = Adaptive(trial_count=30).craft_rows(context)
@@ -175,9 +175,7 @@ def test_adaptive_attack_removes_the_gain_of_the_unfiltered_step():
         return evaluate_returns(basis.spec, parameters, context.task, members, members).mean()
 
     initial = evaluate_returns(basis.spec, basis.initial_parameters, context.task, members, members).mean()
-    assert max(evaluate_step(crafted.gradients) - initial, 0) < 0.2 * (
-        evaluate_step(context.own_gradients) - initial
-    )
+    assert evaluate_step(crafted.gradients) < initial < evaluate_step(context.own_gradients)
 
 
 def test_adaptive_attack_crafts_rows_in_a_round_smaller_than_the_adversary_bound(context):

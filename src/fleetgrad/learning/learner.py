@@ -11,17 +11,16 @@ from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.block_advice import advise_smaller_blocks
 from fleetgrad.learning.defence.aggregate import (
-    Aggregate,
     WeightingBasis,
     aggregate_rows,
     compute_unit_scales,
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
-from fleetgrad.learning.defence.influence import bound_fleet_direction
 from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS, is_simulator_contradicted
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import take_corrective_steps
+from fleetgrad.learning.optimizer.proposal import Proposal, propose_step
 from fleetgrad.learning.optimizer.state import encode_optimizer_state
 from fleetgrad.learning.optimizer.trust_region import limit_step
 from fleetgrad.learning.reference import Reference
@@ -51,7 +50,6 @@ class NaturalGradientLearner:
             advice = advise_smaller_blocks(basis.spec, lambda spec: spec.block_size <= MAX_BLOCK_SIZE)
             raise InputError(f"block_size={basis.spec.block_size} exceeds {MAX_BLOCK_SIZE}; {advice}")
         self._config, self._seed, self._is_defended = config, seed, is_defended
-        self._max_increment_norm: float = (2 * config.max_increment_divergence) ** 0.5
         self._simulator = Simulator(config, basis, task)
         self._references: dict[tuple[object, ...], Reference] = {}
 
@@ -93,14 +91,9 @@ class NaturalGradientLearner:
         base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
         step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)
         base_parameters = reference.get_parameters(base_version)
-        if reference.trusted_direction is None:
-            step_size = self._choose_distance(reference, aggregate, base_parameters, step_size)
-            step = step_size * aggregate.direction
-        else:
-            fleet_step = step_size * bound_fleet_direction(aggregate.direction, reference.simulator_rows)
-            trusted_step = full_step_size * reference.trusted_direction
-            step = self._limit_increment(fleet_step) + self._limit_increment(trusted_step)
-        values = reference.metric.unwhiten_step(step)
+        proposal = propose_step(reference, aggregate, step_size, full_step_size)
+        distance = self._choose_distance(reference, proposal, base_parameters)
+        values = reference.metric.unwhiten_step(distance * proposal.direction)
         delta, divergence = limit_step(config, reference, base_parameters, values, rng)
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
@@ -108,34 +101,31 @@ class NaturalGradientLearner:
             "simulator_fall": reference.check.loss_ratio,
             "loss_bound": reference.check.loss_bound,
             "separability": compute_separability(rows, scales, reference.simulator_rows),
-            "step_size": step_size,
+            "step_size": distance,
             "divergence": divergence,
         }
         optimizer_state = encode_optimizer_state(state._replace(step_index=state.step_index + 1))
         return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
 
-    def _limit_increment(self, step: FloatArray) -> FloatArray:
-        return step * (
-            self._max_increment_norm / max(compute_row_norms(step).item(), self._max_increment_norm)
-        )
-
     def _choose_distance(
-        self, reference: Reference, aggregate: Aggregate, base_parameters: FloatArray, step_size: float
+        self, reference: Reference, proposal: Proposal, base_parameters: FloatArray
     ) -> float:
-        """Return the multiple of the aggregate's direction to move by: at most `step_size`."""
-        config, direction = self._config, aggregate.direction
-        max_increment = self._max_increment_norm / max(compute_row_norms(direction).item(), 1e-30)
-        increment = min(step_size / max(config.corrective_steps, 1), float(max_increment))
+        """Return the multiple of the proposal's direction to move by: at most its `step_size`."""
+        config, direction = self._config, proposal.direction
+        max_increment = (2 * config.max_increment_divergence) ** 0.5 / max(
+            compute_row_norms(direction).item(), 1e-30
+        )
+        increment = min(proposal.step_size / max(config.corrective_steps, 1), float(max_increment))
         if config.corrective_steps == 0:
             return increment
 
         def compute_slope(parameters: FloatArray) -> float:
             rows = reference.estimate_simulator_rows(parameters)
-            return self._simulator.signal_ratio * float(np.mean(rows @ direction))
+            return self._simulator.signal_ratio * float(np.mean(rows @ proposal.sensitivity))
 
         values, base_slope = reference.metric.unwhiten_step(direction), compute_slope(base_parameters)
         return take_corrective_steps(
-            float(aggregate.mean @ direction),
+            proposal.slope,
             lambda distance: compute_slope(reference.add_step(distance * values)) - base_slope,
             increment,
             config.corrective_steps,

@@ -13,13 +13,14 @@ from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.optimizer.metric import create_metric
 from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
-from fleetgrad.learning.optimizer.trusted_step import compute_regrets, compute_trusted_direction, select_pool
+from fleetgrad.learning.optimizer.trusted_step import TrustedStep, compute_regrets, select_pool
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.learning.states import States
 from fleetgrad.policy.quantizer import get_relative_noise
 
 _COMPARED_STATE_COUNT = 512
 """Policies are compared on this many of the states."""
+_CORRECTIVE_MEMBER_COUNT = 32
 _REGRET_ANCHOR_PERIODS = (128,)
 
 
@@ -56,6 +57,7 @@ class Reference:
         )
 
         rows, norms = self._convert_to_rows(gradients), compute_row_norms(gradients[len(pool) :])
+        self._rows = rows
         self.simulator_rows = rows[len(pool) :]
         """Of the members that were drawn for this step."""
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
@@ -63,10 +65,10 @@ class Reference:
         self.norm_bound = compute_norm_bound(
             second_moment, norms if simulator.is_trusted else norms[:0], config.false_rejection_probability
         )
-        self.trusted_direction: FloatArray | None = None
+        self.trusted_step: TrustedStep | None = None
         if simulator.is_trusted:
             regrets = compute_regrets(returns[0], returns[1:])
-            self.trusted_direction = compute_trusted_direction(rows, regrets, len(pool))
+            self.trusted_step = TrustedStep(rows, regrets, len(pool))
             members = np.concatenate([batch.member_indexes for batch in self._batches])
             state = state._replace(pool=select_pool(pool, members, regrets))
             self.check = check_version(state, version, returns[:3, len(pool) :])
@@ -103,11 +105,12 @@ class Reference:
         return self.parameters + self.basis.expand(values, self.context.block_index)
 
     def estimate_simulator_rows(self, parameters: FloatArray) -> FloatArray:
-        """Return what `simulator_rows` would be at `parameters`, on the same episodes and noise."""
+        """Return the rows of the first members at `parameters`, always on the same episodes and noise."""
+        batches = self._batches[: _CORRECTIVE_MEMBER_COUNT // len(self._batches[0].member_indexes)]
         if np.array_equal(parameters, self.parameters):
-            return self.simulator_rows
+            return self._rows[: sum(len(batch.member_indexes) for batch in batches)]
         estimate_gradients = partial(self._simulator.estimate_gradients, parameters, self.context.block_index)
-        return self._convert_to_rows(np.concatenate([estimate_gradients(b).gradients for b in self._batches]))
+        return self._convert_to_rows(np.concatenate([estimate_gradients(b).gradients for b in batches]))
 
     def _convert_to_rows(self, gradients: FloatArray) -> FloatArray:
         rows = self.metric.whiten_gradients(gradients)

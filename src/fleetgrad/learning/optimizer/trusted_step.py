@@ -6,7 +6,7 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.optimizer.state import Pool
 
-_MEAN_GAIN = 0.5
+MEAN_GAIN = 0.5
 _REGRET_GAIN = 3.0
 _REGRET_TOLERANCE = 0.05
 """Of a member's return. Any change of a shared policy costs some members about this much."""
@@ -22,12 +22,13 @@ def compute_regrets(returns: FloatArray, anchor_returns: FloatArray) -> FloatArr
     return regrets.astype(np.float32)
 
 
-def compute_trusted_direction(rows: FloatArray, regrets: FloatArray, pool_size: int) -> FloatArray:
-    """Return the fresh members' shrunk mean row, plus all rows weighted by regret. The pool comes first."""
-    mean = rows[pool_size:].mean(axis=0)
-    shrunk_mean = Covariance(rows[pool_size:] - mean).shrink_vector(mean)
-    direction: FloatArray = _MEAN_GAIN * shrunk_mean + _REGRET_GAIN * regrets @ rows / len(rows)
-    return direction
+class TrustedStep:
+    def __init__(self, rows: FloatArray, regrets: FloatArray, pool_size: int) -> None:
+        mean = rows[pool_size:].mean(axis=0)
+        self.covariance = Covariance(rows[pool_size:] - mean)
+        self.direction = MEAN_GAIN * self.covariance.shrink_vector(
+            mean
+        ) + _REGRET_GAIN * regrets @ rows / len(rows)
 
 
 def select_pool(pool: Pool, member_indexes: IntArray, regrets: FloatArray) -> Pool:

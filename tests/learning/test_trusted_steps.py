@@ -1,0 +1,148 @@
+import gc
+import struct
+import weakref
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fleetgrad.learning.defence.monitor import CONFIDENCE, REPEATED_ROLLBACK_VERSIONS, check_version
+from fleetgrad.learning.evaluation import evaluate_returns
+from fleetgrad.learning.factory import create_learner
+from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state, encode_optimizer_state
+from tests.learning.harness import Fleet, GroupedTask
+
+RARE_MEMBERS = 19 + 20 * np.arange(300)
+
+
+def reverse_rare_group(gradients):
+    return -gradients[[19, 39] * 4]
+
+
+def negate_majority(gradients):
+    return -gradients[:28]
+
+
+def evaluate_rare_gain(fleet):
+    parameters = fleet.basis.reconstruct(fleet.versions[fleet.context.parent_version])
+    return (
+        1 + 3 * evaluate_returns(fleet.basis.spec, parameters, fleet.task, RARE_MEMBERS, RARE_MEMBERS).mean()
+    )
+
+
+def train_until_rollback(fleet):
+    for _ in range(100):
+        result = fleet.train_policy(1, attack=negate_majority, adversary_count=28)
+        if result.rollback_version is not None:
+            return result
+    pytest.fail("no rollback in 100 rounds")
+
+
+def test_corrective_steps_protect_a_group_that_the_adversaries_outnumber():
+    corrected, uncorrected = Fleet(GroupedTask()), Fleet(GroupedTask(), corrective_steps=0)
+    for fleet in (corrected, uncorrected):
+        fleet.train_policy(30, attack=reverse_rare_group, rotation_rounds=10)
+    assert evaluate_rare_gain(corrected) > 0.8
+    assert evaluate_rare_gain(uncorrected) < 0.3
+
+
+def test_fleet_corrects_shifted_ranges():
+    federated, alone = (Fleet(GroupedTask(gains=(0, 0.5)), fleet_weight=weight) for weight in (1, 0))
+    for fleet in (federated, alone):
+        fleet.train_policy(20, rotation_rounds=10)
+    assert 1 - federated.evaluate_gain() < (1 - alone.evaluate_gain()) / 2
+
+
+def test_learner_alone_ignores_the_rows_but_the_default_applies_them():
+    for fleet_weight in (0, 1):
+        fleet = Fleet(GroupedTask(), fleet_weight=fleet_weight)
+        batch = fleet.collect_batch()
+        deltas = [
+            fleet.learner.compute_step(fleet.context, replace(batch, gradients=sign * batch.gradients)).delta
+            for sign in (1, -1)
+        ]
+        assert np.array_equal(*deltas) == (fleet_weight == 0)
+
+
+def test_adversarial_majority_does_not_stop_training():
+    fleet = Fleet(GroupedTask())
+    fleet.train_policy(20, attack=negate_majority, adversary_count=28, rotation_rounds=10)
+    assert fleet.evaluate_gain() > 0.8
+
+
+def test_failover_before_every_trusted_step_changes_no_version():
+    steady, restarted = Fleet(GroupedTask()), Fleet(GroupedTask())
+    for _ in range(10):
+        restarted.restart_learner()
+        for fleet in (steady, restarted):
+            fleet.train_policy(1, lag=2, attack=reverse_rare_group, rotation_rounds=6)
+    assert restarted.versions == steady.versions
+    assert restarted.context.optimizer_state == steady.context.optimizer_state
+    assert len(steady.context.optimizer_state) < 512
+
+
+@pytest.mark.parametrize("task", [None, GroupedTask()])
+def test_every_simulator_episode_depends_on_the_secret_seed(task):
+    fleet = Fleet(task)
+    fleet.train_policy(2)
+    start_episodes, episodes = fleet.task.start_episodes, {}
+    for seed in (1, 2):
+        started = episodes[seed] = set()
+
+        def record_episodes(population, members, seeds, started=started):
+            started.update(zip(members.tolist(), seeds.tolist(), strict=True))
+            return start_episodes(population, members, seeds)
+
+        fleet.task.start_episodes = record_episodes
+        create_learner(fleet.config, fleet.basis, fleet.task, seed).prepare_step(fleet.context)
+    assert episodes[1] and episodes[1].isdisjoint(episodes[2])
+
+
+def test_loss_bound_holds_at_its_stated_rate():
+    rng, state, bounds = np.random.default_rng(0), OptimizerState(9, 0, 5, 5), []
+    for _ in range(2000):
+        trusted = rng.choice([-1.0, 1.0], 96)
+        returns = np.array([trusted - rng.laplace(0.01, 0.1, 96), trusted, trusted])
+        bounds.append(check_version(state, 9, returns).loss_bound)
+    assert np.mean(np.array(bounds) >= 0.01) == pytest.approx(CONFIDENCE, abs=0.01)
+
+
+def test_only_a_repeated_rollback_requires_an_operator():
+    fleet = Fleet(min_step_fraction=1)
+    fleet.train_policy(10)
+    assert not train_until_rollback(fleet).requires_operator
+    assert train_until_rollback(fleet).requires_operator
+
+    version = fleet.context.parent_version
+    later_version = version + REPEATED_ROLLBACK_VERSIONS
+    fleet.versions |= dict.fromkeys(range(version, later_version + 1), fleet.versions[version])
+    fleet.context = replace(fleet.context, parent_version=later_version)
+    assert not train_until_rollback(fleet).requires_operator
+
+
+def test_optimizer_state_of_release_0_5_keeps_its_baseline_versions():
+    assert decode_optimizer_state(struct.pack("<BIQQQQ", 4, 700, 1, 650, 690, 55), 900) == (
+        700,
+        1,
+        650,
+        690,
+        0,
+        (),
+    )
+
+
+def test_optimizer_state_round_trips():
+    state = OptimizerState(700, 1, 650, 690, 40, ((2**31 - 1, 0.25), (7, 0.0)))
+    assert decode_optimizer_state(encode_optimizer_state(state), 900) == state
+
+
+def test_replaced_learner_is_freed_without_the_cycle_collector():
+    fleet = Fleet(GroupedTask())
+    fleet.train_policy(2)
+    simulator = weakref.ref(fleet.learner._simulator)
+    gc.disable()
+    try:
+        fleet.restart_learner()
+        assert simulator() is None
+    finally:
+        gc.enable()
