@@ -134,7 +134,9 @@ def test_goal_runs_differ_from_their_honest_pairs_only_in_the_adversaries():
         fleet = msgspec.structs.replace(
             scenario.fleet, attack="none", adversary_fraction=honest.fleet.adversary_fraction
         )
-        assert msgspec.structs.replace(scenario, fleet=fleet) == honest
+        assert scenario.learning.fleet_weight == (run.attack != "learner_alone")
+        learning = msgspec.structs.replace(scenario.learning, fleet_weight=1)
+        assert msgspec.structs.replace(scenario, fleet=fleet, learning=learning) == honest
         assert run.learner_alone_pair in scenarios
     assert {scenario.fleet.date.month for scenario in scenarios.values() if scenario.fleet.date} == {1, 7}
     assert scenarios[runs[0]].hours == 24

@@ -82,6 +82,8 @@ class MemberGradient(NamedTuple):
     deltas: list[FloatArray]
     returns: FloatArray
     """The undiscounted return of each episode."""
+    scale: float
+    """The factor that undoes the per-agent normalization."""
 
     def project(self, basis: BlockBasis, block_indexes: Sequence[int]) -> FloatArray:
         """Return the gradient in each block, with shape (blocks, block_size).
@@ -114,7 +116,7 @@ def _iterate_score_terms(
         yield StepTerms(episodes.select_active_steps(advantages)[None], [deltas])
 
 
-def start_member_episodes(
+def _start_episodes(
     task: EpisodeSource,
     population: Population,
     member_indexes: IntArray,
@@ -129,12 +131,6 @@ def start_member_episodes(
         if defines_derivatives(batch):
             return batch, True
     return task.start_episodes(population, rows, seeds[:, assign_seed_indexes(episode_count)].ravel()), False
-
-
-def choose_batch_size(spec: PolicySpec, horizon: int, episode_count: int) -> int:
-    """Return how many members `estimate_gradients` runs in lockstep."""
-    activations_per_member = episode_count * horizon * sum(size for _, size in spec.layer_shapes)
-    return max(1, _MAX_BATCH_ACTIVATIONS // activations_per_member)
 
 
 def estimate_gradients(
@@ -157,12 +153,13 @@ def estimate_gradients(
     """
     task = get_training_task(task)
     exploring_spec = spec if action_std is None else replace(spec, action_std=action_std)
-    batch_size = choose_batch_size(spec, task.horizon, episode_count)
+    activations_per_member = episode_count * task.horizon * sum(size for _, size in spec.layer_shapes)
+    batch_size = max(1, _MAX_BATCH_ACTIVATIONS // activations_per_member)
     all_parameters = list_member_parameters(parameters, len(member_indexes))
     for start in range(0, len(member_indexes), batch_size):
         members = np.asarray(member_indexes[start : start + batch_size], np.int64)
         member_parameters = all_parameters[start : start + batch_size]
-        batch, is_differentiable = start_member_episodes(task, population, members, episode_count, rng)
+        batch, is_differentiable = _start_episodes(task, population, members, episode_count, rng)
         trajectories = run_episodes(exploring_spec, member_parameters, batch, task.horizon, rng)
         member_terms = (
             iterate_pathwise_terms(spec, member_parameters, trajectories, cast(DifferentiableEpisodes, batch))
@@ -171,11 +168,13 @@ def estimate_gradients(
         )
         for episodes, terms in zip(trajectories.split_members(len(members)), member_terms, strict=True):
             weights = terms.weights / episode_count  # the gradient of the mean return, in reward units
-            weights /= float(np.linalg.norm(weights)) or 1.0  # the per-agent normalization
+            scale = float(np.linalg.norm(weights))
+            weights /= scale or 1.0  # the per-agent normalization
             yield MemberGradient(
                 episodes.list_active_activations()[:-1],
                 _sum_weighted_deltas(weights.astype(np.float32), terms.deltas),
                 episodes.rewards.sum(axis=1),
+                scale,
             )
 
 

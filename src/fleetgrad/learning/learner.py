@@ -19,8 +19,7 @@ from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS, is_simulator_contradicted
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
-from fleetgrad.learning.optimizer.corrective import take_corrective_steps
-from fleetgrad.learning.optimizer.proposal import Proposal, propose_step
+from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
 from fleetgrad.learning.optimizer.state import encode_optimizer_state
 from fleetgrad.learning.optimizer.trust_region import limit_step
 from fleetgrad.learning.reference import Reference
@@ -76,7 +75,9 @@ class NaturalGradientLearner:
             if is_excusable and is_simulator_contradicted(rows, scales, reference.simulator_rows):
                 version = context.parent_version + 1
                 state = state._replace(trusted_version=version, safe_version=version)
-            weighting_basis = WeightingBasis(reference.displacements, reference.simulator_rows)
+            weighting_basis = WeightingBasis(
+                reference.displacements, reference.simulator_rows, batch.adversary_bound
+            )
         else:  # one scale for all rows, so that their mean is the plain one
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, weighting_basis = scale * (scores > _MAX_ZERO_SCORE), None
@@ -91,7 +92,11 @@ class NaturalGradientLearner:
         base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
         step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)
         base_parameters = reference.get_parameters(base_version)
-        proposal = propose_step(reference, aggregate, step_size, full_step_size)
+        direction = aggregate.direction
+        if reference.trusted_step:
+            proposal = reference.trusted_step.add_fleet_step(direction, step_size, full_step_size)
+        else:
+            proposal = Proposal(direction, step_size, float(aggregate.mean @ direction), direction)
         distance = self._choose_distance(reference, proposal, base_parameters)
         values = reference.metric.unwhiten_step(distance * proposal.direction)
         delta, divergence = limit_step(config, reference, base_parameters, values, rng)

@@ -8,20 +8,21 @@ from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.defence.aggregate import compute_unit_scales
 from fleetgrad.learning.defence.concentration import compute_norm_bound
-from fleetgrad.learning.defence.displacements import compute_displacements, get_anchor_version
+from fleetgrad.learning.defence.displacements import compute_displacements
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.optimizer.metric import create_metric
 from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
-from fleetgrad.learning.optimizer.trusted_step import TrustedStep, compute_regrets, select_pool
-from fleetgrad.learning.simulator import Simulator
+from fleetgrad.learning.optimizer.trusted_step import TrustedStep
+from fleetgrad.learning.simulator import MemberBatch, Simulator
 from fleetgrad.learning.states import States
 from fleetgrad.policy.quantizer import get_relative_noise
 
 _COMPARED_STATE_COUNT = 512
 """Policies are compared on this many of the states."""
-_CORRECTIVE_MEMBER_COUNT = 32
-_REGRET_ANCHOR_PERIODS = (128,)
+_CORRECTIVE_BATCH_COUNT = 2
+"""These batches run again after the close, to measure how the gradient changes along a step."""
+_CHECK_BATCH_COUNT = 2
 
 
 class Reference:
@@ -41,10 +42,8 @@ class Reference:
             np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63)
         )
 
-        # A job update can lower the member count.
-        pool = state.pool[: simulator.member_count // 2] if simulator.is_trusted else ()
-        self._batches = simulator.draw_batches([member_index for member_index, _ in pool], rng)
-        gradients, returns = self._run_members(state)
+        self._batches = simulator.draw_batches(rng)
+        gradients = self._estimate_gradients(self.parameters, self._batches)
 
         observations = simulator.sample_observations(self.parameters, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
@@ -56,46 +55,28 @@ class Reference:
             )
         )
 
-        rows, norms = self._convert_to_rows(gradients), compute_row_norms(gradients[len(pool) :])
-        self._rows = rows
-        self.simulator_rows = rows[len(pool) :]
-        """Of the members that were drawn for this step."""
+        self.simulator_rows, norms = self._convert_to_rows(gradients), compute_row_norms(gradients)
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
         self.norm_bound = compute_norm_bound(
             second_moment, norms if simulator.is_trusted else norms[:0], config.false_rejection_probability
         )
-        self.trusted_step: TrustedStep | None = None
-        if simulator.is_trusted:
-            regrets = compute_regrets(returns[0], returns[1:])
-            self.trusted_step = TrustedStep(rows, regrets, len(pool))
-            members = np.concatenate([batch.member_indexes for batch in self._batches])
-            state = state._replace(pool=select_pool(pool, members, regrets))
-            self.check = check_version(state, version, returns[:3, len(pool) :])
-        else:
-            self.check = check_version(state._replace(pool=()), version, self._compute_check_returns(state))
+        self.trusted_step = TrustedStep(self.simulator_rows, self.metric) if simulator.is_trusted else None
+        self.check = check_version(state, version, self._compute_check_returns(state, rng))
 
-    def _run_members(self, state: OptimizerState) -> tuple[FloatArray, FloatArray]:
-        """Return the members' gradients, and a row of their returns for the parent and for each anchor."""
-        context, versions = self.context, [self.context.parent_version]
-        if self._simulator.is_trusted:
-            versions += [state.first_version, state.trusted_version]
-            versions += [
-                get_anchor_version(state.first_version, versions[0], p) for p in _REGRET_ANCHOR_PERIODS
-            ]
-        parent, *anchors = map(context.history.get_coefficients, versions)
-        compare_policies = partial(self._simulator.compare_policies, parent, anchors, context.block_index)
-        gradients, returns = map(np.concatenate, zip(*map(compare_policies, self._batches), strict=True))
-        return gradients, returns.T
-
-    def _compute_check_returns(self, state: OptimizerState) -> FloatArray:
-        """Return the four rows that `check_version` takes from a simulator that may be wrong."""
+    def _compute_check_returns(self, state: OptimizerState, rng: np.random.Generator) -> FloatArray:
+        """Return the argument of `check_version`. Only new episodes give a valid confidence bound."""
         versions = (self.context.parent_version, state.first_version, state.trusted_version)
-        parent, first, trusted = map(self.context.history.get_coefficients, versions)
-        policies = (parent, first, trusted, trusted.add_deltas(trusted.compute_deltas_from(parent)))
-        return np.array(
-            [self._simulator.get_episodes(policy, self._episode_seed).returns for policy in policies]
-        )
+        policies = parent, _, trusted = list(map(self.context.history.get_coefficients, versions))
+        if self._simulator.is_trusted:
+            seeds = rng.integers(2**63, size=_CHECK_BATCH_COUNT).tolist()
+        else:
+            seeds = [self._episode_seed]
+            policies.append(trusted.add_deltas(trusted.compute_deltas_from(parent)))
+        returns = [
+            self._simulator.get_episodes(policy, seed).returns for policy in policies for seed in seeds
+        ]
+        return np.reshape(returns, (len(policies), -1))
 
     def get_parameters(self, version: int) -> FloatArray:
         return self._simulator.get_parameters(self.context.history.get_coefficients(version))
@@ -106,11 +87,14 @@ class Reference:
 
     def estimate_simulator_rows(self, parameters: FloatArray) -> FloatArray:
         """Return the rows of the first members at `parameters`, always on the same episodes and noise."""
-        batches = self._batches[: _CORRECTIVE_MEMBER_COUNT // len(self._batches[0].member_indexes)]
+        batches = self._batches[:_CORRECTIVE_BATCH_COUNT]
         if np.array_equal(parameters, self.parameters):
-            return self._rows[: sum(len(batch.member_indexes) for batch in batches)]
+            return self.simulator_rows[: sum(len(batch.member_indexes) for batch in batches)]
+        return self._convert_to_rows(self._estimate_gradients(parameters, batches))
+
+    def _estimate_gradients(self, parameters: FloatArray, batches: list[MemberBatch]) -> FloatArray:
         estimate_gradients = partial(self._simulator.estimate_gradients, parameters, self.context.block_index)
-        return self._convert_to_rows(np.concatenate([estimate_gradients(b).gradients for b in batches]))
+        return np.concatenate(list(map(estimate_gradients, batches)))
 
     def _convert_to_rows(self, gradients: FloatArray) -> FloatArray:
         rows = self.metric.whiten_gradients(gradients)

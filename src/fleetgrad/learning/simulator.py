@@ -1,6 +1,6 @@
 """The learner's own simulator. Every result is a function of its arguments, so caching changes nothing."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import lru_cache, partial
 from typing import NamedTuple
 
@@ -11,7 +11,7 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.ranges import get_simulator_ranges
 from fleetgrad.envs.task import Task
 from fleetgrad.estimation.episode_source import get_training_task
-from fleetgrad.estimation.estimator import choose_batch_size, estimate_gradients, start_member_episodes
+from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
@@ -35,15 +35,6 @@ class MemberBatch(NamedTuple):
     member_indexes: IntArray
     seed: int
     """Fixes the episodes and the exploration noise."""
-
-
-class MemberResults(NamedTuple):
-    """Each array has one row per member."""
-
-    gradients: FloatArray
-    """Zero if not finite."""
-    returns: FloatArray
-    """The mean return, with one column per policy. NaN if not finite."""
 
 
 class SampledEpisodes(NamedTuple):
@@ -97,56 +88,28 @@ class Simulator:
         perturbed += rng.standard_normal(perturbed.shape, np.float32)
         return np.asarray(observations)
 
-    def draw_batches(self, first_members: Sequence[int], rng: np.random.Generator) -> list[MemberBatch]:
-        """Return independent batches of `member_count` members in all: `first_members`, then new ones."""
+    def draw_batches(self, rng: np.random.Generator) -> list[MemberBatch]:
+        """Return independent batches of `member_count` new members in all."""
         members = rng.integers(2**31, size=self.member_count)
-        members[: len(first_members)] = first_members
-        # A batch that the estimator divided would not have the same episodes as in `_compute_returns`.
-        size = min(
-            _MEMBERS_PER_BATCH, choose_batch_size(self.basis.spec, self._task.horizon, _EPISODES_PER_MEMBER)
-        )
-        starts = range(0, len(members), size)
-        return [MemberBatch(members[start : start + size], int(rng.integers(2**63))) for start in starts]
+        batches = np.array_split(members, -(-len(members) // _MEMBERS_PER_BATCH))
+        return [MemberBatch(batch, int(rng.integers(2**63))) for batch in batches]
 
-    def estimate_gradients(
-        self, parameters: FloatArray, block_index: int, batch: MemberBatch
-    ) -> MemberResults:
-        members = estimate_gradients(
-            self.basis.spec,
+    def estimate_gradients(self, parameters: FloatArray, block_index: int, batch: MemberBatch) -> FloatArray:
+        """Return one row per member, zero if it is not finite."""
+        blocks = estimate_block_gradients(
+            self.basis,
             parameters,
             self._task,
             batch.member_indexes,
+            [[block_index]] * len(batch.member_indexes),
             np.random.default_rng(batch.seed),
             episode_count=_EPISODES_PER_MEMBER,
             discount=self._config.discount,
             population="simulator",
         )
-        pairs = [(member.project(self.basis, [block_index]), member.returns.mean()) for member in members]
-        gradients = np.concatenate([gradient for gradient, _ in pairs])
-        gradients[~np.isfinite(gradients).all(axis=1)] = 0
-        return MemberResults(gradients, np.array([[value] for _, value in pairs]))
-
-    def compare_policies(
-        self, parent: Coefficients, anchors: Sequence[Coefficients], block_index: int, batch: MemberBatch
-    ) -> MemberResults:
-        """Return the gradients at `parent`, and its returns followed by the anchors' on the same episodes."""
-        results = self.estimate_gradients(self.get_parameters(parent), block_index, batch)
-        returns = {anchor: self._compute_returns(anchor, batch) for anchor in {*anchors} - {parent}}
-        columns = np.column_stack([returns.get(policy, results.returns) for policy in (parent, *anchors)])
-        return results._replace(returns=np.where(np.isfinite(columns), columns.astype(np.float64), np.nan))
-
-    def _compute_returns(self, coefficients: Coefficients, batch: MemberBatch) -> FloatArray:
-        task, parameters, rng = (
-            self._task,
-            self.get_parameters(coefficients),
-            np.random.default_rng(batch.seed),
-        )
-        episodes, _ = start_member_episodes(
-            task, "simulator", batch.member_indexes, _EPISODES_PER_MEMBER, rng
-        )
-        rewards = run_episodes(self.basis.spec, parameters, episodes, task.horizon, rng).rewards
-        returns: FloatArray = rewards.sum(axis=1).reshape(-1, _EPISODES_PER_MEMBER).mean(axis=1)
-        return returns
+        rows = np.concatenate(blocks)
+        rows[~np.isfinite(rows).all(axis=1)] = 0
+        return rows
 
 
 def _sample_episodes(

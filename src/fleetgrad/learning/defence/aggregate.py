@@ -20,6 +20,7 @@ class WeightingBasis(NamedTuple):
     """The directions in which the policy has moved since some earlier versions."""
     simulator_rows: FloatArray
     """The rows of the simulator's members."""
+    adversary_bound: int = 0
 
 
 class Aggregate(NamedTuple):
@@ -57,7 +58,8 @@ def aggregate_rows(
         drift_weights[indexes] = compute_drift_weights(
             projections[indexes], weighting_basis.simulator_rows @ weighting_basis.displacements.T
         )
-        for coalition in find_coalitions(covariance, projections[sample]):
+        max_fraction = (weighting_basis.adversary_bound + 0.5) / len(rows)
+        for coalition in find_coalitions(covariance, projections[sample], max_fraction):
             scores = rows @ coalition.test * scales - center @ coalition.test
             scores[sample] = coalition.scores
             is_member = (scores > coalition.threshold) & (scales > 0)

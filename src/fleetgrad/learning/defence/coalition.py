@@ -7,8 +7,9 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.covariance import Covariance
 
-COALITION_FRACTIONS = (0.2, 0.1, 0.05)
-"""The search for one fraction finds groups of 0.7 to 1.4 times that size."""
+_USUAL_MAX_FRACTION = 0.28
+_SEARCH_COUNT = 3
+"""The search for one fraction finds groups of 0.7 to 1.4 times that size. Each has half the previous one."""
 _MIN_GAP = 0.18
 """Plus one over the square root of the row count. A perfectly separated group has a gap of one."""
 _GAP_EXPONENT = 12
@@ -31,7 +32,7 @@ class Coalition(NamedTuple):
     def compute_weight(self, fraction: float, simulator_fraction: float, support: float) -> float:
         """Return the weight of each member, of a group that has `fraction` of the rows.
 
-        Honest agents that the policy hurts also form such a group. So it keeps the share of the simulator's
+        Honest agents that the policy harms also form such a group. So it keeps the share of the simulator's
         members that resemble it, `simulator_fraction`. In case the simulator lacks them, it keeps a further
         share that falls to zero as the other rows oppose it. `support` is their mean along the group's mean.
         """
@@ -39,8 +40,8 @@ class Coalition(NamedTuple):
         return min(self.gap_ratio**-_GAP_EXPONENT + share / fraction, 1)
 
 
-def find_coalitions(covariance: Covariance, start_scores: FloatArray) -> list[Coalition]:
-    """Return for each of COALITION_FRACTIONS the group with the widest gap, if that exceeds the minimum.
+def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fraction: float) -> list[Coalition]:
+    """Return for some sizes up to `max_fraction` the group with the widest gap, if it exceeds the minimum.
 
     From each start, the top rows are labelled as the group, and a ridge regression of the labels gives the
     next scores. A row's score is its leave-one-out prediction: with fewer rows than columns, the fitted
@@ -51,7 +52,7 @@ def find_coalitions(covariance: Covariance, start_scores: FloatArray) -> list[Co
     predictor = (hat_matrix - np.diag(leverages)) / (1 - leverages)[:, None]
     starts = np.hstack([covariance.row_axes[:, -_START_AXIS_COUNT:], start_scores])
     coalitions = []
-    for fraction in COALITION_FRACTIONS:
+    for fraction in min(max(max_fraction, _USUAL_MAX_FRACTION), 0.5) / 1.4 / 2 ** np.arange(_SEARCH_COUNT):
         scores, boundary = np.hstack([starts, -starts]), int((1 - fraction) * len(starts))
         for _ in range(_ITERATIONS):
             labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(fraction)

@@ -28,6 +28,8 @@ class Covariance:
         result: FloatArray = coefficients @ self._deviations / len(labels)
         return result
 
-    def shrink_vector(self, vector: FloatArray) -> FloatArray:
+    def shrink_vector(self, vector: FloatArray, min_ridge: float = 0) -> FloatArray:
         """Return ridge (S + ridge I)^-1 vector. The ridge exceeds the variance that a single row adds."""
-        return vector - self.regress_labels(self._deviations @ vector, 2 / len(self._deviations))
+        return vector - self.regress_labels(
+            self._deviations @ vector, max(min_ridge, 2 / len(self._deviations))
+        )

@@ -1,23 +1,37 @@
-"""The fleet's part of a step, if the simulator covers the fleet."""
+"""Bounds the fleet's part of a step, if the simulator covers the fleet."""
 
 import numpy as np
+from scipy.linalg import cho_factor, cho_solve
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.learning.optimizer.metric import Metric
 
-DIRECT_GAIN = 0.1
-VOTE_GAIN = 25.0
-MAX_VOTE = 1.0
+MIN_GAIN, MAX_GAIN = 0.05, 2.5
+MAX_DIRECTION_NORM = 0.1
+"""Four times what a fifth of the rows can add to the shrunk mean."""
+HALF_GAIN_SHARE = 0.03
 
 
-def bound_fleet_direction(
-    direction: FloatArray, member_rows: FloatArray, max_vote: float = MAX_VOTE
-) -> FloatArray:
-    """Return a small multiple of the aggregate's `direction`, plus its bounded vote on each member's row.
+class FleetGain:
+    """Scales each eigenvector of the Fisher matrix by a gain that rises with its share of the trace.
 
-    Below `max_vote`, the gain along an axis is DIRECT_GAIN plus VOTE_GAIN times the members' second moment.
-    The fleet thus prevails where many members' gradients differ, which is where the ranges leave the optimum
-    open. It has the least influence in rarely visited states, where adversaries would outvote honest agents.
+    The fleet thus prevails over the simulator in behaviour that most states share, where a wrong model shows
+    and honest agents are the majority. It has MIN_GAIN in rarely visited states, where it can be outvoted.
     """
-    votes = np.clip(VOTE_GAIN * (member_rows @ direction), -max_vote, max_vote)
-    result: FloatArray = DIRECT_GAIN * direction + votes @ member_rows / len(member_rows)
-    return result
+
+    def __init__(self, metric: Metric) -> None:
+        self._factor = metric.factor
+        damped = np.array(metric.fisher.T, np.float32, order="F")
+        damped[np.diag_indices_from(damped)] += metric.ridge + HALF_GAIN_SHARE * damped.trace()
+        self._damped_factor = cho_factor(damped, lower=True, overwrite_a=True, check_finite=False)
+
+    def scale_vector(self, vector: FloatArray) -> FloatArray:
+        """Apply the gains to a whitened vector."""
+        damped = cho_solve(self._damped_factor, self._factor @ vector, check_finite=False) @ self._factor
+        scaled: FloatArray = MIN_GAIN * vector + (MAX_GAIN - MIN_GAIN) * damped
+        return scaled
+
+    def bound_direction(self, direction: FloatArray) -> FloatArray:
+        """Clip `direction`, so that a bound holds at any adversary share, and apply the gains."""
+        norm = max(float(np.linalg.norm(direction)), MAX_DIRECTION_NORM)
+        return self.scale_vector(MAX_DIRECTION_NORM / norm * direction)

@@ -54,9 +54,10 @@ def check_version(state: OptimizerState, version: int, returns: FloatArray) -> V
     return_tolerance = sample_count**-0.5 if opposite else _RETURN_TOLERANCE
     tolerance = return_tolerance * magnitude + _GAIN_TOLERANCE * abs(trusted - first)
     unexplained_loss = loss - (max([trusted, *opposite]) - trusted)
+    is_safe = unexplained_loss + standard_error <= _SAFE_LOSS_RATIO * tolerance
     state = state._replace(
         trusted_version=version if loss + margin < 0 else state.trusted_version,
-        safe_version=version if unexplained_loss <= _SAFE_LOSS_RATIO * tolerance else state.safe_version,
+        safe_version=version if is_safe else state.safe_version,
     )
     return VersionCheck(state, max(unexplained_loss - margin, 0) / tolerance, (loss + margin) / magnitude)
 

@@ -30,8 +30,8 @@ class Metric:
         damped = np.array(fisher.T, np.float32, order="F")
         self.ridge: float = (damping + noise) * mean_eigenvalue
         damped[np.diag_indices_from(damped)] += self.ridge
-        self._factor: FloatArray = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
-        self._inverse_factor: FloatArray = strtri(self._factor, lower=True)[0]
+        self.factor: FloatArray = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
+        self._inverse_factor: FloatArray = strtri(self.factor, lower=True)[0]
         inverse_trace = float(np.vecdot(self._inverse_factor.T, self._inverse_factor.T).sum(dtype=np.float64))
         self.expected_norm: float = max(len(fisher) - damping * mean_eigenvalue * inverse_trace, 1e-6) ** 0.5
         """The root mean square norm of whitened, encoded gradients whose second moment is F."""
@@ -68,7 +68,7 @@ class Metric:
 
         Each coefficient compensates for the errors of those rounded before it (Babai's nearest plane).
         """
-        couplings = self._factor / self._factor.diagonal()
+        couplings = self.factor / self.factor.diagonal()
         dithered, errors = values + rng.random(len(values)), np.zeros(len(values), np.float32)
         for index in reversed(range(len(values))):
             errors[index] = (dithered[index] - couplings[index:, index] @ errors[index:]) // 1 - values[index]

@@ -1,15 +1,10 @@
 """All that one step passes to the next. It is committed with each version, so a failover loses nothing."""
 
 import struct
-from itertools import starmap
 from typing import NamedTuple
-
-Pool = tuple[tuple[int, float], ...]
-"""The index and the average regret of each simulator member that the next step runs again."""
 
 _FORMAT_VERSION = 5
 _FORMAT = struct.Struct("<BIQQQQ")
-_POOL_MEMBER_FORMAT = struct.Struct("<Ie")
 _EARLIER_FORMATS = {2: struct.Struct("<BI12x"), 3: struct.Struct("<BI24x"), 4: struct.Struct("<BIQQQ8x")}
 """Each gives the leading fields of `OptimizerState` that still have their meaning."""
 
@@ -25,21 +20,16 @@ class OptimizerState(NamedTuple):
     """The latest version that was near the trusted one there. An automatic rollback returns to it."""
     rollback_version: int = 0
     """The version that the last automatic rollback created, or 0."""
-    pool: Pool = ()
 
 
 def encode_optimizer_state(state: OptimizerState) -> bytes:
-    pool = b"".join(starmap(_POOL_MEMBER_FORMAT.pack, state.pool))
-    return _FORMAT.pack(_FORMAT_VERSION, *state[:-1]) + pool
+    return _FORMAT.pack(_FORMAT_VERSION, *state)
 
 
 def decode_optimizer_state(data: bytes, version: int) -> OptimizerState:
     """Return the state stored with `version`. An empty one, or another algorithm's, starts anew there."""
-    state, pool_size = OptimizerState(0, version, version, version), len(data) - _FORMAT.size
-    layout = _EARLIER_FORMATS.get(data[0]) if data else None
-    if pool_size >= 0 and pool_size % _POOL_MEMBER_FORMAT.size == 0 and data[0] == _FORMAT_VERSION:
-        state = state._replace(pool=tuple(_POOL_MEMBER_FORMAT.iter_unpack(data[_FORMAT.size :])))
-        layout, data = _FORMAT, data[: _FORMAT.size]
+    state = OptimizerState(0, version, version, version)
+    layout = {**_EARLIER_FORMATS, _FORMAT_VERSION: _FORMAT}.get(data[0]) if data else None
     if layout is None or len(data) != layout.size:
         return state
     return state._replace(**dict(zip(state._fields, layout.unpack(data)[1:], strict=False)))
