@@ -1,14 +1,16 @@
 """The rule and score of each refusal, the ranking of devices, and the quarantine."""
 
 import os
+import zlib
 from dataclasses import replace
 
 import msgspec
 import numpy as np
 import pytest
 
-from fleetgrad.coordinator.diagnosis import compute_row_statistics
+from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.rounds import compute_round
+from fleetgrad.coordinator.row_statistics import compute_row_statistics
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
@@ -26,6 +28,13 @@ class ScoringLearner(ThresholdLearner):
     def compute_step(self, context, batch):
         scores = np.abs(batch.gradients).max(axis=1) / (OUTLIER_VALUE / 2)
         return replace(super().compute_step(context, batch), rule="threshold", scores=scores)
+
+
+class SimulatingLearner(ThresholdLearner):
+    simulator_rows = None
+
+    def compute_step(self, context, batch):
+        return replace(super().compute_step(context, batch), simulator_rows=self.simulator_rows)
 
 
 def commit_request(coordinator, request_type, *arguments):
@@ -117,6 +126,71 @@ def test_suspects_are_the_faulty_devices_with_the_right_evidence():
     assert (suspects.suspect_count, {a.name for a in suspects.agents}) == (2, {"device-2", "device-3"})
 
 
+def train_with_simulator(alter_rows):
+    """`alter_rows(rows, harm, rng)` changes 100 honest rows. A tenth of the simulator opposes `harm`."""
+    coordinator, rng = Coordinator(agent_count=100), np.random.default_rng(0)
+    coordinator.learner = SimulatingLearner()
+    for _ in range(12):
+        directions = np.linalg.qr(rng.normal(size=(SPEC.block_size, 8)))[0].T
+        rows = 1.5 * directions[0] + rng.normal(size=(200, 8)) @ directions
+        rows[-10:] -= 6 * directions[1]
+        coordinator.learner.simulator_rows = rows[100:]
+        alter_rows(rows[:100], directions[1], rng)
+        submit_rows(coordinator, rows, rng)
+        coordinator.close_round()
+    return coordinator
+
+
+def get_evidence(coordinator, faults=None):
+    agents = list_suspects(coordinator.archive, api.ListSuspects(100), faults or {}).agents
+    return {int(a.name.removeprefix("device-")): a.evidence for a in agents if a.is_suspect}
+
+
+def test_attackers_are_suspects_and_their_victims_are_not():
+    def attack_minority(rows, harm, rng):
+        rows[:10] += 12 * harm
+        rows[-5:] -= 12 * harm
+
+    coordinator = train_with_simulator(attack_minority)
+    assert get_evidence(coordinator, {100: ReportedFault("underperforming", 0)}).keys() == set(range(10))
+
+
+@pytest.mark.parametrize(("negated_count", "expected_count"), [(0, 0), (20, 20), (70, 70), (100, 0)])
+def test_negated_rewards_are_suspect_unless_the_whole_fleet_opposes_the_simulator(
+    negated_count, expected_count
+):
+    def negate_rows(rows, harm, rng):
+        rows[:negated_count] *= -1
+
+    evidence = get_evidence(train_with_simulator(negate_rows))
+    assert evidence.keys() == set(range(expected_count))
+    assert all("oppose the simulator's" in text for text in evidence.values())
+
+
+def test_quarantined_devices_do_not_hide_others_with_the_same_fault():
+    def replace_with_noise(rows, harm, rng):
+        rows[:70] = 0.3 * rng.normal(size=rows[:70].shape)
+
+    coordinator = train_with_simulator(replace_with_noise)
+    assert get_evidence(coordinator).keys() <= set(range(70))
+    commit_request(coordinator, api.SetQuarantine, [f"device-{index}" for index in range(3, 70)], False, "")
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(3), {})
+    assert suspects.suspect_count == 3
+    assert {agent.name for agent in suspects.agents} == {"device-0", "device-1", "device-2"}
+    assert "resemble none of the simulator's" in suspects.agents[0].evidence
+
+
+def test_diagnosis_is_readable_across_release_0_5_0():
+    old_type = msgspec.defstruct("Old", ["rules", "rule_indexes", "scores", "statistics"], array_like=True)
+    data = train_with_simulator(lambda *_: None).archive.entries.read_round_entry(0).body.diagnosis
+    old_data = zlib.compress(
+        msgspec.msgpack.encode(msgspec.msgpack.decode(zlib.decompress(data), type=old_type))
+    )
+    statistics = decode_diagnosis(data).decode_statistics()
+    assert statistics.shape == (100, 7)
+    np.testing.assert_array_equal(decode_diagnosis(old_data).decode_statistics(), statistics[:, :5])
+
+
 def test_device_of_a_mostly_offline_fleet_is_silent_only_after_a_lease():
     coordinator, rng = (
         Coordinator(agent_count=10, min_active_agents=3, max_adversary_fraction=0),
@@ -131,7 +205,9 @@ def test_device_of_a_mostly_offline_fleet_is_silent_only_after_a_lease():
 
 @pytest.mark.parametrize("scales", [[1], [0, 0, 0], [1, 1, 1], [1, 3e38, 1e-40, 0], [1] * 300])
 def test_statistics_are_finite_for_degenerate_rows(scales):
-    assert np.isfinite(compute_row_statistics(np.outer(scales, np.ones(8)).astype(np.float32))).all()
+    rows = np.outer(scales, np.ones(8)).astype(np.float32)
+    for simulator_rows in (None, np.zeros((2, 8), np.float32), np.eye(8, dtype=np.float32)):
+        assert np.isfinite(compute_row_statistics(rows, simulator_rows)).all()
 
 
 def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):
@@ -151,6 +227,8 @@ def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):
     assert client.query(submission).code == OutcomeCode.APPLIED
     rounds = RoundStatistics().update_snapshot(coordinator.archive).rounds
     assert rounds[0].outcome_counts.keys() == {"applied", "quarantined"}
+    agents = list_suspects(coordinator.archive, api.ListSuspects(3), {}).agents
+    assert [(a.submission_count, a.refused_count) for a in agents if a.name == "device-0"] == [(1, 0)]
     reopened = Archive(tmp_path / "archive.sqlite", read_only=True)
     [device] = query_devices(reopened, api.ListDevices({}, False, 0, 10, quarantined_only=True))
     assert (device.name, device.is_quarantined) == ("device-1", True)
@@ -163,8 +241,8 @@ def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):
 
 def test_slow_links_make_no_suspect_and_a_claimed_lag_hides_none():
     agent_indexes = np.repeat(np.arange(1000), 30)
-    statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 4))
+    statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 5))
     is_late, is_hostile = agent_indexes < 200, agent_indexes < 100
     statistics[:, 1] -= 0.7 * is_late + 1.5 * is_hostile
-    devices, scores, _, _ = score_devices(agent_indexes, 40 * is_late, statistics)
+    devices, scores, _ = score_devices(agent_indexes, 40 * is_late, statistics, np.empty(0, int))
     assert devices[scores >= SUSPECT_SCORE].tolist() == list(range(100))

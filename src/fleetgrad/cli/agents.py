@@ -139,7 +139,7 @@ def list_suspects(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Rank devices by how unusual their gradients are, and list the faulty and the silent ones."""
+    """Rank devices by the evidence against them, and list the faulty and the silent ones."""
     suspects = msgspec.to_builtins(AdminClient(directory).list_suspects(limit, hours))
     if not as_json:
         columns = ("name", "score", "is_suspect", "is_quarantined", "labels", "evidence")

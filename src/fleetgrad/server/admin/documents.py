@@ -131,11 +131,12 @@ class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 class Suspect(msgspec.Struct, frozen=True):
     name: str
     score: float
-    """The device's distance from the fleet over all statistics, in standard deviations."""
+    """The evidence against the device, in standard deviations."""
     is_suspect: bool
     evidence: str
     submission_count: int
     refused_count: int
+    """Both counts leave out the submissions that a quarantine refused."""
     is_quarantined: bool
     labels: dict[str, str]
 
@@ -159,7 +160,7 @@ class Suspects(msgspec.Struct, frozen=True):
     sensor_fault_count: int
     silent_count: int
     agents: list[Suspect]
-    """Highest score first."""
+    """Highest score first, with quarantined devices last."""
     sensor_faults: list[SensorFault]
     silent: list[SilentDevice]
     """Absent for longer than is usual in this fleet. Those with the most submissions before come first."""

@@ -1,7 +1,9 @@
-"""Scoring devices by how far the mean of their row statistics is from that of the other devices.
+"""Scoring devices by the mean of their row statistics.
 
 Honest buildings differ, so a device's mean of `n` rows has covariance `between + within / n`. Both terms
-are fitted to the bulk of the fleet. journal/suspects.md has the measurements.
+are fitted to the bulk of the fleet. The bulk may be hostile, and an attack's victims are far from it too. So
+a distance from the bulk counts only if the device also fits the learner's simulator worse than the bulk does.
+journal/suspects.md has the measurements.
 """
 
 from typing import NamedTuple
@@ -10,6 +12,7 @@ import numpy as np
 from scipy.linalg import eigh
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, SIMULATOR_AGREEMENT_INDEX
 
 SUSPECT_SCORE = 4.0
 
@@ -21,6 +24,11 @@ _LAG_ITERATION_COUNT = 2
 _PRIOR_ROW_COUNT = 20
 """Shrinks the offset of a lag that few rows have towards zero."""
 _MAX_FITTED_ROW_COUNT = 100_000
+_MAX_SCORE_PER_MISFIT = 3.0
+_MAX_CHANCE_SUPPORT = 1.0
+"""In deviations. A better fit than this in one simulator statistic offsets a worse fit in the other."""
+_REFERENCE_QUANTILE = 0.85
+"""If more devices than this oppose the simulator, it is wrong, and opposition is measured from theirs."""
 
 
 class DeviceScores(NamedTuple):
@@ -28,9 +36,19 @@ class DeviceScores(NamedTuple):
 
     agent_indexes: IntArray
     scores: FloatArray
+    deviations: FloatArray
+    """The signed evidence in each statistic. Like the scores, it is in standard deviations."""
+
+
+class _Comparison(NamedTuple):
+    """Of each device with the bulk."""
+
+    agent_indexes: IntArray
+    distances: FloatArray
     """The distance over all statistics, as the normal deviation that is equally improbable."""
     deviations: FloatArray
-    """The signed distance in each statistic, in standard deviations."""
+    """The signed distance in each statistic, in `stds`."""
+    stds: FloatArray
     is_bulk: BoolArray
     """The devices to which the model is fitted."""
 
@@ -39,21 +57,24 @@ def _sum_by_group(groups: IntArray, values: FloatArray, group_count: int) -> Flo
     return np.stack([np.bincount(groups, column, group_count) for column in values.T], axis=1)
 
 
-def _compare_devices(agent_indexes: IntArray, statistics: FloatArray) -> DeviceScores:
+def _compare_devices(agent_indexes: IntArray, statistics: FloatArray, excluded: IntArray) -> _Comparison:
     """The bulk is the closest three quarters, so that a fifth of adversaries cannot widen it."""
     all_counts = np.bincount(agent_indexes)
     devices, groups = np.flatnonzero(all_counts), (np.cumsum(all_counts > 0) - 1)[agent_indexes]
     if len(devices) == 0:
-        return DeviceScores(devices, np.empty(0), statistics, np.empty(0, bool))
+        return _Comparison(devices, np.empty(0), statistics, statistics, np.empty(0, bool))
+    is_included = ~np.isin(devices, excluded)
+    is_included |= not is_included.any()
     counts, width = all_counts[devices, None], statistics.shape[1]
     means = _sum_by_group(groups, statistics, len(devices)) / counts
     residuals = statistics - means.astype(np.float32)[groups]
     # The added terms give the statistics' own unit variance while no device has a second row.
     within = (residuals.T @ residuals + np.eye(width)) / (len(groups) - len(devices) + 1)
-    deviations = (means - np.median(means, axis=0)) / np.sqrt(_INITIAL_BETWEEN_VARIANCE + 1 / counts)
+    offsets = means - np.median(means[is_included], axis=0)
+    deviations = offsets / np.sqrt(_INITIAL_BETWEEN_VARIANCE + 1 / counts)
     for _ in range(_ITERATION_COUNT):
         distances = np.abs(deviations).max(axis=1)
-        is_bulk = distances <= np.quantile(distances, _BULK_FRACTION)
+        is_bulk = is_included & (distances <= np.quantile(distances[is_included], _BULK_FRACTION))
         weights = counts[:, 0] * is_bulk
         offsets = means - weights @ means / weights.sum()
         between = ((offsets.T * weights) @ offsets - within * is_bulk.sum()) / weights.sum()
@@ -65,11 +86,13 @@ def _compare_devices(agent_indexes: IntArray, statistics: FloatArray) -> DeviceS
     # root is close to normal (Wilson and Hilferty).
     root_variance = 2 / (9 * width)
     roots = np.cbrt(squares / width) / (1 - root_variance)
-    scores = (roots / max(np.median(roots), 1) - 1) * (1 - root_variance) / root_variance**0.5
-    return DeviceScores(devices, scores, deviations, is_bulk)
+    scores = (roots / max(np.median(roots[is_included]), 1) - 1) * (1 - root_variance) / root_variance**0.5
+    return _Comparison(devices, scores, deviations, np.sqrt(variances), is_bulk)
 
 
-def _fit_lag_offsets(agent_indexes: IntArray, lag_bins: IntArray, statistics: FloatArray) -> FloatArray:
+def _fit_lag_offsets(
+    agent_indexes: IntArray, lag_bins: IntArray, statistics: FloatArray, excluded: IntArray
+) -> FloatArray:
     """Return the mean statistics of the bulk's rows in each bin."""
     bin_count = int(lag_bins.max(initial=0)) + 1
     is_sampled = agent_indexes % (1 + len(agent_indexes) // _MAX_FITTED_ROW_COUNT) == 0
@@ -80,15 +103,34 @@ def _fit_lag_offsets(agent_indexes: IntArray, lag_bins: IntArray, statistics: Fl
     )
     offsets = np.zeros((bin_count, statistics.shape[1]), np.float32)
     for _ in range(_LAG_ITERATION_COUNT):
-        result = _compare_devices(agent_indexes, statistics - offsets[lag_bins])
+        result = _compare_devices(agent_indexes, statistics - offsets[lag_bins], excluded)
         is_bulk = np.isin(agent_indexes, result.agent_indexes[result.is_bulk])
         sums = _sum_by_group(lag_bins[is_bulk], statistics[is_bulk], bin_count)
         offsets[:] = sums / (np.bincount(lag_bins, is_bulk, bin_count)[:, None] + _PRIOR_ROW_COUNT)
     return offsets
 
 
-def score_devices(agent_indexes: IntArray, lags: IntArray, statistics: FloatArray) -> DeviceScores:
-    """A late gradient agrees less with its round, so each row is compared with those of a similar lag."""
+def score_devices(
+    agent_indexes: IntArray, lags: IntArray, statistics: FloatArray, excluded: IntArray
+) -> DeviceScores:
+    """Score every device, but leave the agent indexes in `excluded` out of the bulk.
+
+    A late gradient agrees less with its round, so each row is compared with those of a similar lag.
+    If `statistics` has no columns for a simulator, the score is the distance from the bulk.
+    """
     lag_bins = np.sqrt(lags).astype(np.int64)
-    offsets = _fit_lag_offsets(agent_indexes, lag_bins, statistics)
-    return _compare_devices(agent_indexes, statistics - offsets[lag_bins])
+    offsets = _fit_lag_offsets(agent_indexes, lag_bins, statistics, excluded)
+    devices, distances, deviations, stds, _ = _compare_devices(
+        agent_indexes, statistics - offsets[lag_bins], excluded
+    )
+    if len(devices) == 0 or statistics.shape[1] == FLEET_STATISTIC_COUNT:
+        return DeviceScores(devices, distances, deviations)
+    fits, index = deviations[:, FLEET_STATISTIC_COUNT:], SIMULATOR_AGREEMENT_INDEX
+    misfits = -fits.min(axis=1) - np.maximum(fits.max(axis=1) - _MAX_CHANCE_SUPPORT, 0)
+    agreements = (
+        np.bincount(agent_indexes, statistics[:, index])[devices] / np.bincount(agent_indexes)[devices]
+    )
+    oppositions = (min(np.quantile(agreements, _REFERENCE_QUANTILE), 0) - agreements) / stds[:, index]
+    scores = np.maximum(oppositions, np.minimum(distances, _MAX_SCORE_PER_MISFIT * misfits))
+    np.minimum(deviations[:, index], -oppositions, out=deviations[:, index], where=oppositions > 0)
+    return DeviceScores(devices, scores, deviations)

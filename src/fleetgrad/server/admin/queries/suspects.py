@@ -9,10 +9,11 @@ import msgspec
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.coordinator.diagnosis import STATISTIC_NAMES, decode_diagnosis
+from fleetgrad.coordinator.diagnosis import QUARANTINE_RULE, decode_diagnosis
 from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
-from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, STATISTIC_NAMES
+from fleetgrad.protocol.messages import DeviceFault, OutcomeCode
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
@@ -22,11 +23,19 @@ _MAX_RECORD_COUNT = 2_000_000
 _MAX_ROUND_COUNT = 20_160
 _MAX_LAG = 1000
 _RECORD = np.dtype(
-    [("agent_index", "u4"), ("code", "u1"), ("lag", "i2"), ("statistics", "f4", len(STATISTIC_NAMES))]
+    [
+        ("agent_index", "u4"),
+        ("code", "u1"),
+        ("was_quarantined", "?"),
+        ("lag", "i2"),
+        ("statistics", "f4", len(STATISTIC_NAMES)),
+    ]
 )
 _Records = np.ndarray[tuple[int], np.dtype[np.void]]
 _EVIDENCE_SCORE = 3.0
 _MIN_FILTERED_COUNT = 3
+_HARM_REASON = DeviceFault.UNDERPERFORMING.name.lower()
+"""This report is evidence against the policy, not against the device."""
 _DESCRIPTIONS = {
     "norm": ("gradients are smaller than the fleet's", "gradients are larger than the fleet's"),
     "agreement": ("gradients oppose the fleet's mean", "gradients push the fleet's mean their way"),
@@ -39,6 +48,8 @@ _DESCRIPTIONS = {
         "gradients lie in directions that the fleet does not use",
         "gradients concentrate in the directions of other devices",
     ),
+    "simulator_agreement": ("gradients oppose the simulator's", "gradients agree with the simulator's"),
+    "simulator_overlap": ("gradients resemble none of the simulator's", "gradients resemble the simulator's"),
 }
 """For a statistic below and above the fleet's."""
 
@@ -50,11 +61,14 @@ class ReportedFault(NamedTuple):
 
 def _read_records(body: Round) -> _Records:
     table = decode_manifest_table(body.manifest)
-    records = np.empty(len(table), _RECORD)
+    records = np.zeros(len(table), _RECORD)
     records["agent_index"], records["code"] = table["agent_index"], table["code"]
     records["lag"] = np.minimum(table["base_version"].max(initial=0) - table["base_version"], _MAX_LAG)
-    diagnosis = decode_diagnosis(body.diagnosis)
-    records["statistics"] = diagnosis.decode_statistics() if diagnosis else np.nan
+    records["statistics"] = np.nan
+    if diagnosis := decode_diagnosis(body.diagnosis):
+        statistics, rule_indexes = diagnosis.decode_statistics(), np.frombuffer(diagnosis.rule_indexes, "u1")
+        records["statistics"][:, : statistics.shape[1]] = statistics
+        records["was_quarantined"] = np.equal(diagnosis.rules, QUARANTINE_RULE)[rule_indexes]
     return records
 
 
@@ -76,22 +90,28 @@ def _read_newest_rounds(archive: Archive, hours: float) -> list[_Records]:
 class _RecentTotals:
     """Totals over the newest rounds. Arrays are indexed by agent index."""
 
-    def __init__(self, archive: Archive, hours: float) -> None:
-        rounds, size = _read_newest_rounds(archive, hours), archive.agents.count_agents()[0] + 1
+    def __init__(self, archive: Archive, hours: float, is_admitted: BoolArray) -> None:
+        rounds, size = _read_newest_rounds(archive, hours), len(is_admitted)
         self.round_count = len(rounds)
         records = np.concatenate([np.empty(0, _RECORD), *rounds])
         indexes, codes = records["agent_index"].astype(np.int64), records["code"]
         has_statistics = ~np.isnan(records["statistics"][:, 0])
-        self.submission_counts = np.bincount(indexes, minlength=size)
-        self.refused_counts = np.bincount(indexes[codes != OutcomeCode.APPLIED], minlength=size)
+        is_counted = ~records["was_quarantined"]
+        self.submission_counts = np.bincount(indexes[is_counted], minlength=size)
+        self.refused_counts = np.bincount(
+            indexes[is_counted & (codes != OutcomeCode.APPLIED)], minlength=size
+        )
         self.filtered_counts = np.bincount(
             indexes[has_statistics & (codes == OutcomeCode.FILTERED)], minlength=size
         )
         round_sizes = list(filter(None, map(len, rounds)))  # A pause must not make the devices look silent.
         recent_count = sum(round_sizes[: (len(round_sizes) + 1) // 2])
         self.is_silent: BoolArray = np.bincount(indexes[:recent_count], minlength=size) == 0
-        self._devices, scores, self._deviations, _ = score_devices(
-            indexes[has_statistics], records["lag"][has_statistics], records["statistics"][has_statistics]
+        statistics, is_scored = records["statistics"], ~np.isnan(records["statistics"][:, -1])
+        if not is_scored.any():  # The learner has no simulator, or is of release 0.5.0.
+            statistics, is_scored = statistics[:, :FLEET_STATISTIC_COUNT], has_statistics
+        self._devices, scores, self._deviations = score_devices(
+            indexes[is_scored], records["lag"][is_scored], statistics[is_scored], np.flatnonzero(~is_admitted)
         )
         self.scores: FloatArray = np.full(size, -np.inf)
         """Minus infinity for a device without statistics."""
@@ -105,7 +125,7 @@ class _RecentTotals:
         if agent_index in self._devices[row_index : row_index + 1]:
             deviations = self._deviations[row_index]
             min_score = min(_EVIDENCE_SCORE, np.abs(deviations).max())
-            pairs = sorted(zip(deviations.tolist(), STATISTIC_NAMES, strict=True), key=lambda p: -abs(p[0]))
+            pairs = sorted(zip(deviations.tolist(), STATISTIC_NAMES, strict=False), key=lambda p: -abs(p[0]))
             evidence += [
                 f"{_DESCRIPTIONS[name][z > 0]} ({abs(z):.1f})" for z, name in pairs if abs(z) >= min_score
             ]
@@ -131,24 +151,25 @@ def list_suspects(
 ) -> documents.Suspects:
     """`faults` has the devices' own reports, by agent index. `expired_indexes` have not fetched for a lease.
 
-    A device that reports a fault, or whose submissions are mostly filtered, has at least `SUSPECT_SCORE`.
+    A device that reports its own fault, or whose submissions are mostly filtered, has at least `SUSPECT_SCORE`.
     """
-    history = _RecentTotals(archive, query.hours)
-    scores, quarantined = history.scores, archive.list_quarantined()
-    is_enrolled = np.arange(len(scores)) > 0
+    agent_indexes, quarantined = np.arange(archive.agents.count_agents()[0] + 1), archive.list_quarantined()
+    is_enrolled = agent_indexes > 0
     is_enrolled[[index for (index,) in archive.connection.execute("SELECT * FROM revocations")]] = False
+    is_admitted = is_enrolled & ~np.isin(agent_indexes, list(quarantined))
+    history = _RecentTotals(archive, query.hours, is_admitted)
+    scores = history.scores
     faults = {index: faults[index] for index in sorted(faults) if index < len(scores) and is_enrolled[index]}
-    is_evident = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
-    is_evident[list(faults)] = True
-    scores[is_evident] = np.maximum(scores[is_evident], SUSPECT_SCORE)
-    is_open = is_enrolled & ~np.isin(np.arange(len(scores)), list(quarantined))
-    ranked = _select_highest(scores, is_open & np.isfinite(scores), query.max_count)
+    is_faulty = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
+    is_faulty[[index for index, fault in faults.items() if fault.reason != _HARM_REASON]] = True
+    scores[is_faulty] = np.maximum(scores[is_faulty], SUSPECT_SCORE)
+    ranked = _select_highest(scores, is_admitted & np.isfinite(scores), query.max_count)
     ranked += _select_highest(
-        scores, is_enrolled & ~is_open & np.isfinite(scores), query.max_count - len(ranked)
+        scores, is_enrolled & ~is_admitted & np.isfinite(scores), query.max_count - len(ranked)
     )
     is_silent = is_enrolled & history.is_silent
     if 0 < 2 * archive.state.active_count < is_enrolled.sum():  # In this fleet, it is normal to be offline.
-        is_silent &= np.isin(np.arange(len(scores)), expired_indexes)
+        is_silent &= np.isin(agent_indexes, expired_indexes)
     silent = _select_highest(history.submission_counts, is_silent, query.max_count)
     faulty = list(islice(faults, query.max_count))
     records = archive.agents.find_agents("agent_index", list({*ranked, *silent, *faulty}))
@@ -168,7 +189,7 @@ def list_suspects(
 
     return documents.Suspects(
         round_count=history.round_count,
-        suspect_count=int((is_open & (scores >= SUSPECT_SCORE)).sum()),
+        suspect_count=int((is_admitted & (scores >= SUSPECT_SCORE)).sum()),
         sensor_fault_count=len(faults),
         silent_count=int(is_silent.sum()),
         agents=list(map(describe_suspect, ranked)),
