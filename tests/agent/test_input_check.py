@@ -12,6 +12,7 @@ from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.job_inputs import capture_job
+from fleetgrad.estimation.building_model.observations import HOME_OBSERVATION_SCHEMA
 from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.faulty_buildings import run_day
@@ -71,4 +72,14 @@ def test_other_plant_with_the_observation_size_of_a_building_need_only_be_finite
     for _ in range(100):
         check.record_step(np.full(27, value), np.zeros(1))
         check.record_reward(reward)
+    assert check.end_episode() == expected
+
+
+@pytest.mark.parametrize(("furnace", "expected"), [(0, DeviceFault.NONE), (1, DeviceFault.STUCK_ACTUATOR)])
+def test_cold_idle_home_has_a_fault_only_if_it_can_heat(furnace, expected):
+    check = InputCheck()
+    values = {"indoor_temperature": 5, "hour_cosine": 1, "heating": 1, "furnace": furnace}
+    observation = [(values.get(name, 0) - f.offset) / f.scale for name, f in HOME_OBSERVATION_SCHEMA.items()]
+    for _ in range(24):
+        check.record_step(np.array(observation), np.zeros(1))
     assert check.end_episode() == expected

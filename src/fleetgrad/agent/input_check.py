@@ -21,6 +21,8 @@ from fleetgrad.policy.heads import SampleArray
 from fleetgrad.protocol.messages import DeviceFault
 
 _SCHEMAS = {len(s): s for s in (OBSERVATION_SCHEMA, ALL_YEAR_OBSERVATION_SCHEMA, HOME_OBSERVATION_SCHEMA)}
+_EQUIPMENT_FIELDS = ("compressor", "resistance_heater", "furnace")
+"""If all are 0, the home has nothing with which to follow a setpoint in this hour."""
 _WINDOW_STEP_COUNT, _STUCK_STEP_COUNT, _MIN_CONTRADICTION_COUNT = 96, 46, 8
 _MAX_INVALID_SHARE = 0.25
 # These four are in K. The last two are relative to the preferred temperature.
@@ -85,7 +87,7 @@ class InputCheck:
             self._hours.append([*temperatures, *conditions, self._setpoint, self._reward])
         self._invalid_steps.append((not np.isfinite(observation).all(), False))
         self._previous, self._setpoint, self._reward = current, math.nan, math.nan
-        if current and action is not None and current.get("compressor", 1) + current.get("heating", 0) > 0.5:
+        if current and action is not None and max(current.get(name, 1) for name in _EQUIPMENT_FIELDS) > 0.01:
             self._setpoint = SETPOINT_RANGE * float(action.flat[0])
 
     def record_reward(self, reward: float) -> None:
