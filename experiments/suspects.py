@@ -1,10 +1,8 @@
-"""How many of the first devices of `agents suspects` are faulty or hostile, in a simulated run.
+"""How many of the devices that `agents suspects` names are faulty or hostile, in a simulated run.
 
     python -m experiments.suspects scenarios/small.toml hours=2 seed=3 fleet.attack=alie
-    python -m experiments.suspects scenarios/small.toml hours=2 faulty_devices
 
-`faulty_devices` stands for 116 devices, of which four have each fault of `create_faults`.
-No device reports its fault.
+No device reports its fault. The list is also read during the run, as the dashboard does.
 """
 
 import json
@@ -14,67 +12,49 @@ from pathlib import Path
 from unittest.mock import patch
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.estimation.building_model.observations import OBSERVATION_SCHEMA
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE, ListSuspects
 from fleetgrad.server.admin.changes.devices import SIMULATED_NAME_PREFIX
 from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.simulation import virtual
-from fleetgrad.simulation.attacks import faults
-from fleetgrad.simulation.attacks.formulas import SignFlip
-from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.registry import create_attacks
-from fleetgrad.simulation.attacks.wrappers import ForwardedEpisodes, wrap_episodes
 from fleetgrad.storage.archive import Archive
 
-FAULTY_DEVICE_SETTINGS = [
-    "fleet.attack=experiments.suspects:create_faults",
-    "fleet.enrolled_count=116",
-    "fleet.online_count=116",
-    "fleet.adversary_fraction=0.138",
-]
-FAHRENHEIT_OFFSET = 0.8 * 23 + 32
+INTERVAL_ROUNDS = 10
 
 
-class FahrenheitEpisodes(ForwardedEpisodes):
-    def get_observations(self):
-        observations = self._episodes.get_observations().copy()
-        for index, field in enumerate(list(OBSERVATION_SCHEMA.values())[:2]):
-            observations[:, index] = 1.8 * observations[:, index] + FAHRENHEIT_OFFSET / field.scale
-        return observations
-
-
-class FahrenheitSensor(Attack):
-    def wrap_task(self, task):
-        return wrap_episodes(task, FahrenheitEpisodes)
-
-
-def create_faults():
-    return [FahrenheitSensor(), faults.StuckSensor(), faults.StuckActuator(), SignFlip(scale=1.0)]
-
-
-def main(scenario_path, *arguments):
-    settings = [s for a in arguments for s in (FAULTY_DEVICE_SETTINGS if a == "faulty_devices" else [a])]
-    scenario = load_scenario(Path(scenario_path), settings)
-    attack_count, agents = len(create_attacks(scenario.fleet)), []
+def main(scenario_path, *settings):
+    scenario = load_scenario(Path(scenario_path), list(settings))
+    attack_count, rankings = len(create_attacks(scenario.fleet)), []
+    adversary_count = scenario.fleet.adversary_count if attack_count else 0
 
     class RankingArchive(Archive):
+        def append_entries(self, *arguments, **options):
+            super().append_entries(*arguments, **options)
+            if self.state.round_index % INTERVAL_ROUNDS == 1:
+                self.rank_devices()
+
         def close(self):
-            agents.extend(list_suspects(self, ListSuspects(MAX_PAGE_SIZE), {}).agents)
+            self.rank_devices()
             super().close()
+
+        def rank_devices(self):
+            agents = list_suspects(self, ListSuspects(MAX_PAGE_SIZE), {}).agents
+            rankings.append([(int(a.name.removeprefix(SIMULATED_NAME_PREFIX)), a) for a in agents])
+
+    def count_honest_suspects(ranking):
+        return Counter(a.labels["type"] for index, a in ranking if a.is_suspect and index >= adversary_count)
 
     with patch.object(virtual, "Archive", RankingArchive):
         virtual.run_virtual_fleet(scenario, 1, lambda _: None)
-    adversary_count = scenario.fleet.adversary_count if attack_count else 0
-    indexes = [int(agent.name.removeprefix(SIMULATED_NAME_PREFIX)) for agent in agents]
-    first_count = min(adversary_count, 100)
-    marked = [index for index, agent in zip(indexes, agents, strict=True) if agent.is_suspect]
-    counts = Counter(index % attack_count for index in marked if index < adversary_count)
+    ranking, first_count = rankings[-1], min(adversary_count, 100)
+    counts = Counter(i % attack_count for i, agent in ranking if agent.is_suspect and i < adversary_count)
     result = {
-        "settings": arguments,
-        f"adversaries_in_first_{first_count}": sum(i < adversary_count for i in indexes[:first_count]),
-        "marked_by_attack": [counts[index] for index in range(attack_count)],
-        "marked_honest": len(marked) - counts.total(),
-        "ranked": len(agents),
+        "settings": settings,
+        f"adversaries_in_first_{first_count}": sum(i < adversary_count for i, _ in ranking[:first_count]),
+        "suspects_by_attack": [counts[index] for index in range(attack_count)],
+        "honest_suspects": count_honest_suspects(ranking),
+        "most_honest_suspects": max(map(count_honest_suspects, rankings), key=Counter.total),
+        "ranked": len(ranking),
     }
     print(json.dumps(result))
 

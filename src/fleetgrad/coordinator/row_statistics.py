@@ -18,7 +18,7 @@ STATISTIC_NAMES = (
 )
 FLEET_STATISTIC_COUNT = SIMULATOR_AGREEMENT_INDEX = STATISTIC_NAMES.index("simulator_agreement")
 
-_DEVIATIONS_PER_MEDIAN_DEVIATION = 1.4826
+DEVIATIONS_PER_MEDIAN_DEVIATION = 1.4826
 """Of a normal distribution."""
 _MAX_REFERENCE_ROW_COUNT = 128
 _MIN_DEVIATION = 1e-3
@@ -71,6 +71,6 @@ def compute_row_statistics(rows: FloatArray, simulator_rows: FloatArray | None) 
     values = np.nan_to_num(np.hstack(process_row_chunks(compute_chunk, len(rows))), posinf=0, neginf=0)
     is_centred = np.arange(len(values)) != SIMULATOR_AGREEMENT_INDEX
     values[is_centred] -= np.median(values[is_centred], axis=1, keepdims=True)
-    deviations = _DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(values), axis=1, keepdims=True)
+    deviations = DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(values), axis=1, keepdims=True)
     statistics: FloatArray = values / np.maximum(deviations, _MIN_DEVIATION)
     return statistics

@@ -12,7 +12,11 @@ import numpy as np
 from scipy.linalg import eigh
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, SIMULATOR_AGREEMENT_INDEX
+from fleetgrad.coordinator.row_statistics import (
+    DEVIATIONS_PER_MEDIAN_DEVIATION,
+    FLEET_STATISTIC_COUNT,
+    SIMULATOR_AGREEMENT_INDEX,
+)
 
 SUSPECT_SCORE = 4.0
 
@@ -47,8 +51,7 @@ class _Comparison(NamedTuple):
     distances: FloatArray
     """The distance over all statistics, as the normal deviation that is equally improbable."""
     deviations: FloatArray
-    """The signed distance in each statistic, in `stds`."""
-    stds: FloatArray
+    """The signed distance in each statistic, in standard deviations."""
     is_bulk: BoolArray
     """The devices to which the model is fitted."""
 
@@ -62,7 +65,7 @@ def _compare_devices(agent_indexes: IntArray, statistics: FloatArray, excluded: 
     all_counts = np.bincount(agent_indexes)
     devices, groups = np.flatnonzero(all_counts), (np.cumsum(all_counts > 0) - 1)[agent_indexes]
     if len(devices) == 0:
-        return _Comparison(devices, np.empty(0), statistics, statistics, np.empty(0, bool))
+        return _Comparison(devices, np.empty(0), statistics, np.empty(0, bool))
     is_included = ~np.isin(devices, excluded)
     is_included |= not is_included.any()
     counts, width = all_counts[devices, None], statistics.shape[1]
@@ -87,7 +90,7 @@ def _compare_devices(agent_indexes: IntArray, statistics: FloatArray, excluded: 
     root_variance = 2 / (9 * width)
     roots = np.cbrt(squares / width) / (1 - root_variance)
     scores = (roots / max(np.median(roots[is_included]), 1) - 1) * (1 - root_variance) / root_variance**0.5
-    return _Comparison(devices, scores, deviations, np.sqrt(variances), is_bulk)
+    return _Comparison(devices, scores, deviations, is_bulk)
 
 
 def _fit_lag_offsets(
@@ -110,6 +113,23 @@ def _fit_lag_offsets(
     return offsets
 
 
+def _score_negation(agent_indexes: IntArray, agreements: FloatArray) -> FloatArray:
+    """Return how far each device's mean of `agreements` is below its own negation. This needs no bulk.
+
+    The spread is that of the absolute means, which no share of negated devices changes. Unless the fleet has
+    separate groups on both sides of zero, the limit at their median keeps every score below about 2.3.
+    """
+    counts = np.bincount(agent_indexes)
+    sums, counts = np.bincount(agent_indexes, agreements)[counts > 0], counts[counts > 0]
+    means = sums / counts
+    within = (np.square(agreements, dtype=float).sum() - sums @ means + 1) / (counts.sum() - len(counts) + 1)
+    means -= min(np.quantile(means, _REFERENCE_QUANTILE), 0)
+    magnitude = np.median(np.abs(means))
+    std = DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(np.abs(means) - magnitude))
+    stds = np.maximum(std, np.sqrt(_MIN_BETWEEN_VARIANCE + within / counts))
+    return np.asarray(2 * np.minimum(-means, magnitude) / stds)
+
+
 def score_devices(
     agent_indexes: IntArray, lags: IntArray, statistics: FloatArray, excluded: IntArray
 ) -> DeviceScores:
@@ -120,17 +140,16 @@ def score_devices(
     """
     lag_bins = np.sqrt(lags).astype(np.int64)
     offsets = _fit_lag_offsets(agent_indexes, lag_bins, statistics, excluded)
-    devices, distances, deviations, stds, _ = _compare_devices(
+    devices, distances, deviations, _ = _compare_devices(
         agent_indexes, statistics - offsets[lag_bins], excluded
     )
-    if len(devices) == 0 or statistics.shape[1] == FLEET_STATISTIC_COUNT:
+    if len(devices) == 0 or statistics.shape[1] <= FLEET_STATISTIC_COUNT:
         return DeviceScores(devices, distances, deviations)
-    fits, index = deviations[:, FLEET_STATISTIC_COUNT:], SIMULATOR_AGREEMENT_INDEX
+    fits = deviations[:, FLEET_STATISTIC_COUNT:]
     misfits = -fits.min(axis=1) - np.maximum(fits.max(axis=1) - _MAX_CHANCE_SUPPORT, 0)
-    agreements = (
-        np.bincount(agent_indexes, statistics[:, index])[devices] / np.bincount(agent_indexes)[devices]
-    )
-    oppositions = (min(np.quantile(agreements, _REFERENCE_QUANTILE), 0) - agreements) / stds[:, index]
-    scores = np.maximum(oppositions, np.minimum(distances, _MAX_SCORE_PER_MISFIT * misfits))
-    np.minimum(deviations[:, index], -oppositions, out=deviations[:, index], where=oppositions > 0)
+    scores = np.minimum(distances, _MAX_SCORE_PER_MISFIT * misfits)
+    negations = _score_negation(agent_indexes, statistics[:, SIMULATOR_AGREEMENT_INDEX])
+    is_negated = negations > np.maximum(scores, 0)
+    scores[is_negated] = negations[is_negated]
+    deviations[is_negated, SIMULATOR_AGREEMENT_INDEX] = -negations[is_negated]
     return DeviceScores(devices, scores, deviations)

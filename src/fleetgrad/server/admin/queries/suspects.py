@@ -151,7 +151,7 @@ def list_suspects(
 ) -> documents.Suspects:
     """`faults` has the devices' own reports, by agent index. `expired_indexes` have not fetched for a lease.
 
-    A device that reports its own fault, or whose submissions are mostly filtered, has at least `SUSPECT_SCORE`.
+    A device that reports its own fault, or that is mostly filtered, has at least `SUSPECT_SCORE`.
     """
     agent_indexes, quarantined = np.arange(archive.agents.count_agents()[0] + 1), archive.list_quarantined()
     is_enrolled = agent_indexes > 0
