@@ -82,6 +82,14 @@ groups:
           summary: More than 5% of submissions lose their weight as a coalition.
           runbook: docs/runbook.md#fleetgradcoalition
 
+      - alert: FleetgradFleetNotCovered
+        expr: max by (job) (avg_over_time(fleetgrad_separability[30m])) > 0.72
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet's gradients differ from those of the learner's simulator.
+          runbook: docs/runbook.md#fleetgradfleetnotcovered
+
       - alert: FleetgradManyStale
         expr: >-
           sum by (job) (rate(fleetgrad_submissions_total{outcome="stale"}[30m]))

@@ -14,6 +14,7 @@ tests:
       - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="true", activity="refusing"}', values: 300x200}
       - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="false", activity="refusing"}', values: 3000x200}
       - {series: 'fleetgrad_label_activity_agents{job="fleetgrad", label="a", value="b", online="true", activity="refusing"}', values: 2x200}
+      - {series: 'fleetgrad_separability{job="fleetgrad"}', values: 0.68x99 0.9 0.68x100}
       - {series: 'fleetgrad_version{job="fleetgrad"}', values: 0+2x200}
       - {series: 'fleetgrad_round_seconds{job="fleetgrad"}', values: 30x200}
       - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad"}', values: 1x200}
@@ -76,6 +77,7 @@ tests:
       - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="off"}', values: 2800x1500}
       - {series: 'fleetgrad_label_activity_agents{job="fleetgrad-r", label="a", value="b", online="true", activity="refusing"}', values: 5x1500}
       - {series: 'fleetgrad_paused{job="fleetgrad-s", cause="automatic_rollback"}', values: 1x1500}
+      - {series: 'fleetgrad_separability{job="fleetgrad-t"}', values: 0.75x1500}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
       - {series: 'fleetgrad_disk_sync_seconds{job="fleetgrad-n"}', values: 0.4+0x1500}
@@ -101,6 +103,7 @@ tests:
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-o"}', value: 1}
           - {labels: '{alertname="FleetgradAutomaticRollback", job="fleetgrad-s"}', value: 1}
           - {labels: '{alertname="FleetgradCoalition", job="fleetgrad-p"}', value: 1}
+          - {labels: '{alertname="FleetgradFleetNotCovered", job="fleetgrad-t"}', value: 1}
           - {labels: '{alertname="FleetgradPolicyRefused", job="fleetgrad-q"}', value: 1}
           - {labels: '{alertname="FleetgradLabelRefusesPolicy", job="fleetgrad-r"}', value: 1}
 

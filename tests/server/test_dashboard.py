@@ -190,6 +190,8 @@ def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_gre
         ({"status": replace(HEALTHY.status, enrolled_count=0, active_count=0)}, "No devices"),
         ({"rollout": create_rollout(0.0, off=5)}, "Not deployed"),
         ({"rollout": create_rollout(1.0, latest_version=5, refusing=5, overridden=900)}, "Training"),
+        ({"rounds": [replace(HEALTHY.rounds[0], separability=0.75)] * 30}, "Not covered"),
+        ({"rounds": [replace(HEALTHY.rounds[0], separability=0.68)] * 60}, "Training"),
         ({"thermostat_return": -3.0}, "Below thermostat"),
         ({"events": [replace(ROLLBACK, is_automatic=True)]}, "Automatic rollback"),
         ({"events": [replace(ROLLBACK, is_automatic=True, unix_time=5000.0)]}, "Training"),
@@ -241,6 +243,11 @@ def test_alarm_compares_suspects_with_active_devices_and_omits_quarantined_ones(
     viewer.expect_states("Attack or fault")
     assert "Suspects: barn and 68 more." in page.inner_text("#notice")
     assert "attic" not in page.content()
+
+
+def test_loss_bound_names_the_version_that_was_checked(viewer):
+    viewer.show_dashboard(replace(HEALTHY, rounds=[replace(HEALTHY.rounds[0], loss_bound=0.012)]))
+    assert viewer.read_figure("Loss bound") == ["1.2%", "version 1,233"]
 
 
 def test_old_token_is_not_reported_as_an_outage(viewer, page):

@@ -216,6 +216,10 @@ class RoundSummary(msgspec.Struct, frozen=True):
     adversary_bound: int
     coalition_fraction: float = 0.0
     """The share of the step's submissions that lost their weight as a coalition."""
+    loss_bound: float | None = None
+    """An upper confidence bound on the parent version's simulated loss, as a fraction of the return."""
+    separability: float | None = None
+    """0.5 if the fleet's gradients resemble the simulator's, and 1 if they are disjoint."""
 
 
 class LabelSummary(msgspec.Struct, frozen=True):

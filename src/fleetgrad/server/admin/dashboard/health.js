@@ -1,4 +1,4 @@
-// What the data says about the cluster's health. The first five limits are those of deploy/alerts/rules.yml.
+// What the data says about the cluster's health. The first six limits are those of deploy/alerts/rules.yml.
 
 import { formatCount, formatDevices, formatDuration, formatPercent, formatTime } from "./format.js";
 
@@ -7,7 +7,9 @@ const MAX_COALITION_SHARE = 0.05;
 const MAX_REFUSING_SHARE = 0.35;
 const MAX_LABEL_REFUSING_SHARE = 0.5;
 const MIN_REFUSING_COUNT = 3;
+const MAX_SEPARABILITY = 0.72;
 const MAX_SUSPECT_SHARE = 0.02;
+const COVERAGE_STEP_COUNT = 60;
 const CURRENT_ROUND_COUNT = 20;
 /** An honest fleet shows a coalition in a single step now and then. */
 const MIN_STEP_COUNT = 10;
@@ -72,6 +74,13 @@ function describeStaleness(dashboard, rounds) {
   return `${formatPercent(staleShare)} of recent submissions were too old to apply.${cause ?? ""}`;
 }
 
+function describeCoverage({ rounds }) {
+  const values = rounds.map((round) => round.separability).filter(Number.isFinite).slice(-COVERAGE_STEP_COUNT);
+  const mean = sumValues(values) / values.length;
+  if (values.length < COVERAGE_STEP_COUNT / 2 || mean <= MAX_SEPARABILITY) return "";
+  return `The fleet's gradients differ from the simulator's (separability ${mean.toFixed(2)}). Either its ranges do not cover the fleet, or many devices are hostile.`;
+}
+
 function describeAttack(status, rounds, suspects) {
   const filteredShare = computeShare(rounds, "filtered");
   const suspectCount = suspects?.suspect_count ?? 0;
@@ -107,6 +116,7 @@ export function listProblems(dashboard, suspects) {
     ["Paused", "amber", status.pause_reason && `No version is being committed. ${status.pause_reason}`],
     ["Degraded", "amber", status.has_quorum && failedNames.length > 0 && `Not fully serving: ${failedNames.join(", ")}.`],
     ["Below thermostat", "amber", evaluation?.gain < 0 && `Version ${formatCount(evaluation.version)} is worse than the thermostat.`],
+    ["Not covered", "amber", describeCoverage(dashboard)],
     ["Late gradients", "amber", describeStaleness(dashboard, rounds)],
     ["No devices", "amber", describeAbsence(status)],
     ["Not stopped", "amber", unstoppedCount > 0 && `Devices that still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices --unstopped” lists them.`],

@@ -66,6 +66,7 @@ function describeActingDevices({ activity_counts: counts, acting_count: actingCo
 function drawFigures(dashboard) {
   const { status, rounds, rollout } = dashboard;
   const { version, gain } = findCurrentGain(dashboard) ?? { version: status.version, gain: null };
+  const checkedStep = rounds.findLast((round) => round.version && Number.isFinite(round.loss_bound));
   const figures = [
     ["Version", formatCount(status.version), `round ${formatCount(status.round_index)} is open`],
     ["Commit age", formatDuration(status.commit_age_seconds), `rounds of ${formatDuration(dashboard.round_wall_seconds)}`],
@@ -74,6 +75,7 @@ function drawFigures(dashboard) {
       gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`,
       `version ${formatCount(version)}${gain === null ? " is not evaluated yet" : ""}`,
     ],
+    ["Loss bound", checkedStep ? formatPercent(Math.max(checkedStep.loss_bound, 0)) : "–", checkedStep ? `version ${formatCount(checkedStep.version - 1)}` : "no recent check"],
     ["Acting devices", ...(rollout ? describeActingDevices(rollout) : ["–", "not reported"])],
     ["Active agents", formatCount(status.active_count), `of ${formatCount(status.enrolled_count - status.revoked_count)} enrolled`],
     ["Acceptance", countDecided(rounds) ? formatPercent(computeShare(rounds, "applied")) : "–", describeRounds(rounds)],
@@ -154,14 +156,14 @@ function drawVersions({ rounds, events, version_lag_limit: lagLimit }) {
     ...steps.map((round) => [
       round,
       formatCount(round.version),
-      [...countOutcomes(round, OUTCOMES.slice(0, 3)).map(formatCount), formatPercent(round.coalition_fraction)],
+      [...countOutcomes(round, OUTCOMES.slice(0, 3)).map(formatCount), formatPercent(round.coalition_fraction), round.separability?.toFixed(2) ?? "–"],
     ]),
-    ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), Array(4).fill("–")]),
+    ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), Array(5).fill("–")]),
   ]
     .map(([{ version, unix_time: time }, title, counts]) => [version, title, formatTime(time), ...counts])
     .sort(([first], [second]) => second - first)
     .slice(0, VERSION_ROW_COUNT);
-  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale", "In a coalition"];
+  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale", "In a coalition", "Separability"];
   const placeholder = "No version in recent rounds";
   drawTable(getElement("versions"), headings, rows, placeholder);
   if (steps.length === 0) return drawPlaceholder(getElement("lag-chart"), placeholder);

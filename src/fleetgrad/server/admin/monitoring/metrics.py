@@ -204,6 +204,16 @@ class ReplicaMetrics(Collector):
             steps[-1].coalition_fraction if steps else None,
         )
         yield _create_gauge(
+            "loss_bound",
+            "97.5% upper bound on the simulated loss against the trusted version, relative to its return.",
+            steps[-1].loss_bound if steps else None,
+        )
+        yield _create_gauge(
+            "separability",
+            "0.5 if the latest step's gradients resemble the simulator's, and 1 if they are disjoint.",
+            steps[-1].separability if steps else None,
+        )
+        yield _create_gauge(
             "median_version_lag",
             "Median lag of the submissions in the latest step.",
             steps[-1].median_version_lag if steps else None,

@@ -107,6 +107,8 @@ class RoundStatistics:
             max_version_lag=lags[-1] if lags else None,
             adversary_bound=body.adversary_bound,
             coalition_fraction=body.diagnostics.get("coalition_fraction", 0.0),
+            loss_bound=body.diagnostics.get("loss_bound"),
+            separability=body.diagnostics.get("separability"),
         )
         return summary, label_outcomes
 
