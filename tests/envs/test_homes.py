@@ -27,14 +27,27 @@ def create_winter_problem(population="fleet", day=10):
     return TASK.create_problem(population, INDEXES, INDEXES, np.full(len(INDEXES), day))
 
 
-def test_gradient_through_the_stages_and_the_recovery_limit_matches_finite_differences():
-    problem, rng = TASK.create_problem("simulator", INDEXES, INDEXES), np.random.default_rng(0)
-    actions, directions = rng.uniform(-0.6, 0.95, (2, 24, len(INDEXES), 1))
+def compute_action_gradients(problem, actions):
     episodes = BuildingEpisodes(problem)
     for hour_actions in actions:
         episodes.step(hour_actions)
     arguments = np.ones(len(INDEXES)), np.zeros_like(episodes.get_observations())
-    gradients = np.array([episodes.backpropagate_step(*arguments) for _ in actions])[::-1]
+    return np.array([episodes.backpropagate_step(*arguments) for _ in actions])[::-1]
+
+
+def test_approximate_gradient_of_the_plants_increases_their_return():
+    problem, actions = TASK.create_problem("fleet", INDEXES, INDEXES), np.full((24, len(INDEXES), 1), 0.35)
+    steps = 0.03 * np.sign(compute_action_gradients(problem, actions))
+    low, middle, high = (
+        problem.compute_schedule_returns((actions + sign * steps)[..., 0]).mean() for sign in (-1, 0, 1)
+    )
+    assert low < middle < high
+
+
+def test_gradient_through_the_stages_and_the_recovery_limit_matches_finite_differences():
+    problem, rng = TASK.create_problem("simulator", INDEXES, INDEXES), np.random.default_rng(0)
+    actions, directions = rng.uniform(-0.6, 0.95, (2, 24, len(INDEXES), 1))
+    gradients = compute_action_gradients(problem, actions)
     high, low = (
         problem.compute_schedule_returns((actions + step * directions)[..., 0]) for step in (1e-8, -1e-8)
     )

@@ -4,7 +4,7 @@ Unlike the controller's model, it has a third thermal node, an on/off thermostat
 each start and from defrosting, infiltration that grows in the cold, open windows, and irregular heat gains.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
 
@@ -113,7 +113,7 @@ class Plant(HomeModel):
 
 
 class PlantProblem(HomeProblem):
-    """A `Plant` and its occupants. It has no derivatives.
+    """A `Plant` and its occupants. Only attacks use its derivatives, which are those of an hourly model.
 
     The state's last row but one counts down the hours of an override, and is negative for cooling.
     """
@@ -182,3 +182,34 @@ class PlantProblem(HomeProblem):
         self, hour: int, state: FloatArray, actions: FloatArray, discomfort: FloatArray | float = 0.0
     ) -> Transition:
         return self.hold_setpoints(hour, state, *self.choose_setpoints(state, actions), discomfort)[0]
+
+    @cached_property
+    def _hourly_problem(self) -> HomeProblem:
+        """The same homes, with the mass at the temperature of the interior."""
+        homes = self.buildings
+        homes = replace(homes, interior_capacitance=homes.interior_capacitance + homes.mass_capacitance)
+        return HomeProblem(homes, self.days, self.initial_state[:2], self.reward)
+
+    def backpropagate_hour(
+        self,
+        hour: int,
+        state: FloatArray,
+        actions: FloatArray,
+        transition: Transition,
+        reward_gradients: FloatArray,
+        cooling_gradients: FloatArray,
+        carried_gradients: FloatArray,
+    ) -> FloatArray:
+        problem, hourly_state = self._hourly_problem, state[[2, 1, -1]]
+        transition = problem.advance_hour(hour, hourly_state, actions)._replace(
+            discomfort=transition.discomfort
+        )
+        return problem.backpropagate_hour(
+            hour,
+            hourly_state,
+            actions,
+            transition,
+            reward_gradients,
+            cooling_gradients,
+            carried_gradients[:4],
+        )

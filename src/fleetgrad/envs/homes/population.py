@@ -113,7 +113,7 @@ def draw_homes(member_keys: Keys) -> Homes:
             constant_gain=scale * draw_linear(0, 1.5),
             sine_gain=0.3 * gain * np.sin(gain_angle),
             cosine_gain=0.3 * gain * np.cos(gain_angle),
-            swing=np.zeros(len(area)),  # the plant simulates it
+            swing=np.full(len(area), 0.5),
         ),
         vacancy_start_hour=draw_linear(7, 9),
         vacancy_hours=draw_linear(7.5, 10.5) * is_vacated,
