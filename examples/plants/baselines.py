@@ -30,7 +30,7 @@ def get_thermostat_setpoints(case: Case, offset: FloatArray | float) -> Setpoint
 
 def _compute_cache_key(case: Case, setpoints: list[list[float]]) -> str:
     digest = hashlib.sha256(
-        repr((case.command, create_request(case)._replace(weather_file=""), setpoints)).encode()
+        repr((case.command, case.switch, create_request(case)._replace(weather_file=""), setpoints)).encode()
     )
     plant_directory = Path(importlib.util.find_spec(case.command[-1]).origin).parent
     for path in (case.weather_file, *sorted(plant_directory.glob("*.py"))):

@@ -86,7 +86,6 @@ def _create_plan(case: Case, day_index: int, hour: int) -> DayPlan:
 def run_controller(case: Case, device: Device, version: int, day_count: int) -> tuple[Run, ControllerLog]:
     """Wait until the device has installed `version`, and run a new controller from the season's first day."""
     rng = np.random.default_rng(case.seed)
-    switch = ("heat" if case.season.is_heating else "cool") if case.house.has_manual_switch else "auto"
     with Plant(case) as plant, tempfile.TemporaryDirectory() as directory:
         controller = BuildingController(
             device.basis,
@@ -105,7 +104,9 @@ def run_controller(case: Case, device: Device, version: int, day_count: int) -> 
             for day_index, hour in np.ndindex(day_count, HOUR_COUNT):
                 readings = _read_sensors(case, plant, case.days.weather.temperature[hour, day_index], rng)
                 plan = _create_plan(case, day_index, hour)
-                setpoints = controller.choose_setpoint(runtime.policy, plan, hour, readings, switch=switch)
+                setpoints = controller.choose_setpoint(
+                    runtime.policy, plan, hour, readings, switch=case.switch
+                )
                 plant.run_hour(setpoints.heating, setpoints.cooling)
                 log.readings.append(readings)
                 log.faults.append(controller.fault.name)

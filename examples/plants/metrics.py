@@ -35,13 +35,16 @@ def compute_metrics(case: Case, reward: RewardConfig, run: Run, band_edge_run: R
     prices, is_event, is_occupied = (
         array[:, : power.shape[1]] for array in (days.prices, days.events.is_active, days.is_occupied)
     )
-    deviations = np.abs(values["temperatures"] - case.house.preferred_temperature)
+    nameplate = create_nameplate(case, run.description)
+    can_cool, can_heat = nameplate.cooling_capacity > 0, nameplate.total_heating_capacity > 0
+    offsets = values["temperatures"] - case.house.preferred_temperature
+    deviations = np.maximum(offsets * can_cool, -offsets * can_heat)
     violations = np.maximum(deviations - problem.COMFORT_HALF_WIDTH, 0) * is_occupied
     discomfort = violations.mean(axis=0).sum(axis=0)
     cost = (power * prices + values["fuel"] * case.gas_price).sum(axis=0)
     event_energy = (power * is_event).sum(axis=0)
     comfort_penalty = reward.discomfort_weight * (violations**2).mean(axis=0).sum(axis=0)
-    comfort_penalty *= case.house.nameplate.get("comfort_priority", 1.0)
+    comfort_penalty *= nameplate.comfort_priority
     if reward.discomfort_limit is not None:
         price = reward.cost_weight * np.abs(prices).max(axis=0) + reward.event_charge
         excess = np.maximum(discomfort - reward.discomfort_limit, 0)

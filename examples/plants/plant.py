@@ -73,9 +73,9 @@ class Plant(subprocess.Popen[str]):
         return json.loads(line)
 
     def run_hour(self, heating_setpoint: float, cooling_setpoint: float) -> None:
-        if self._case.house.has_manual_switch and self._case.season.is_heating:
+        if self._case.switch == "heat" or not self.nameplate.cooling_capacity:
             cooling_setpoint = _DISABLED_COOLING_SETPOINT
-        elif self._case.house.has_manual_switch:
+        if self._case.switch == "cool" or not self.nameplate.total_heating_capacity:
             heating_setpoint = _DISABLED_HEATING_SETPOINT
         self.last_hour = Hour(**self._exchange_messages([heating_setpoint, cooling_setpoint]))
         setpoints = {"heating_setpoint": heating_setpoint, "cooling_setpoint": cooling_setpoint}

@@ -11,6 +11,7 @@ from typing import Annotated, Any, Literal
 import numpy as np
 from msgspec import Meta, structs
 
+from fleetgrad.agent.building import Switch
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.files import Section, convert_table, read_toml
 from fleetgrad.envs.buildings.calendar import read_calendar
@@ -102,6 +103,10 @@ class Case:
     @property
     def name(self) -> str:
         return f"{self.house_name}-{self.season_name}"
+
+    @property
+    def switch(self) -> Switch:
+        return ("heat" if self.season.is_heating else "cool") if self.house.has_manual_switch else "auto"
 
 
 def load_study(path: Path, python: Path) -> Study:

@@ -126,6 +126,8 @@ def test_thermostat_run_is_reused_only_for_equal_inputs(tmp_path, monkeypatch):
         run = baselines.run_thermostat(case, (setpoint, 24))
         assert (run.description.floor_area, run.values["power"].max()) == (floor_area, setpoint / 10)
         assert len(list((tmp_path / "cache").iterdir())) == expected_file_count
+    case = create_case(tmp_path, STUDY + "has_manual_switch = true")
+    assert baselines.run_thermostat(case, (21, 24)).values["cooling_setpoint"].min() == 45
 
 
 def test_schedule_recovers_gradually_after_an_event(tmp_path):
