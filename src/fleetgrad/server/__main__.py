@@ -5,5 +5,5 @@ import runpy
 import sys
 
 if __name__ == "__main__":
-    gc.set_threshold(0)  # collections take a sixth of the import time; `run_process` enables them again
+    gc.set_threshold(100_000)  # at the default, collections take a sixth of the import time
     runpy.run_module(sys.argv.pop(1), run_name="__main__", alter_sys=True)
