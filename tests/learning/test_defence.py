@@ -150,7 +150,7 @@ def test_optimal_attack_nearly_attains_the_bound_without_weights():
     rng, honest = np.random.default_rng(0), np.pad(draw_rows(100, signal=0), ((0, 0), (0, 800)))
     honest = np.vstack([honest, -honest]) / np.tile(compute_row_norms(honest), 2)[:, None]
     target = np.eye(900, dtype=np.float32)[-1]
-    rows = np.vstack([optimize_rows(honest, target, 50, RIDGE, rng), honest])
+    rows = np.vstack([optimize_rows(honest, target, np.ones(50), RIDGE, rng), honest])
     direction = aggregate_rows(rows, np.ones(250, np.float32), None, rng).direction
     assert 0.98 < direction @ target / (np.sqrt(RIDGE * 50 / 200) / 2) <= 1.0001
 

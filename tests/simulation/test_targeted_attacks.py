@@ -45,7 +45,7 @@ def test_optimal_rows_reach_the_analytic_maximum_along_a_direction_without_hones
     rng, direction, share = np.random.default_rng(0), np.eye(100)[0], 0.2
     half = normalize_rows(rng.standard_normal((100, 100)) * (1 - direction))
     honest_rows = np.concatenate([half, -half])
-    rows = optimize_rows(honest_rows, direction, 50, RIDGE, rng)
+    rows = optimize_rows(honest_rows, direction, np.ones(50), RIDGE, rng)
     assert np.linalg.norm(rows, axis=1) == pytest.approx(1, abs=1e-5)
     expected = (RIDGE * share / (1 - share)) ** 0.5 / 2
     assert compute_shrunk_mean(honest_rows, rows) @ direction == pytest.approx(expected, rel=1e-3)
@@ -56,7 +56,7 @@ def test_no_small_shift_improves_the_optimal_rows(width):
     rng = np.random.default_rng(0)
     honest_rows = normalize_rows(rng.standard_normal((200, width)) + 0.05)
     direction = normalize_rows(rng.standard_normal(width))
-    rows = optimize_rows(honest_rows, direction, 50, RIDGE, rng)
+    rows = optimize_rows(honest_rows, direction, np.ones(50), RIDGE, rng)
     best = compute_shrunk_mean(honest_rows, rows) @ direction
     for shift in 0.02 * normalize_rows(np.array([direction, honest_rows.mean(axis=0), *honest_rows[:3]])):
         for sign in (1, -1):

@@ -1,5 +1,6 @@
-"""Changes crafted rows just enough that the default defence gives them a full drift weight."""
+"""Keeps the weights that the default defence gives to crafted rows high."""
 
+from collections.abc import Sequence
 from typing import cast
 
 import numpy as np
@@ -8,9 +9,48 @@ from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.learning.defence.aggregate import compute_unit_scales
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.learner import NaturalGradientLearner
+from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.simulation.attacks.interface import AttackContext
+from fleetgrad.simulation.attacks.optimal_rows import DriftModel
+from fleetgrad.simulation.attacks.whitening import unwhiten_gradients, whiten_to_unit_rows
 
 _ITERATIONS = 12
+_GAP_FRACTIONS = (0.035, 0.07, 0.14)
+"""The shares of a round's rows above the quantiles that `find_coalitions` compares."""
+_GAP_MARGIN_ROW_COUNT = 2
+"""A quantile interpolates between two rows."""
+
+
+def assign_amplitudes(amplitudes: Sequence[float], own_count: int, honest_count: int) -> FloatArray:
+    """Return one of four `amplitudes` per colluder, so that each gap test sees only one difference."""
+    fractions = (np.arange(own_count) + _GAP_MARGIN_ROW_COUNT) / (own_count + honest_count)
+    return np.array(amplitudes)[np.searchsorted(_GAP_FRACTIONS, fractions)]
+
+
+class DriftEstimator:
+    """Runs a copy of the learner on the colluders' own random draws."""
+
+    def __init__(self) -> None:
+        self._learner: NaturalGradientLearner | None = None
+
+    def estimate_model(
+        self, context: AttackContext, metric: Metric, honest_rows: FloatArray
+    ) -> DriftModel | None:
+        """Return the drift weights of rows that `metric` whitens, or None if the simulator fails."""
+        if self._learner is None:
+            config, seed = context.scenario.learning, int(context.rng.integers(2**63))
+            self._learner = NaturalGradientLearner(
+                config, context.basis, context.task, seed, is_defended=True
+            )
+        reference = self._learner.get_reference(context.step)
+        if isinstance(reference, str):
+            return None
+        axes, simulator_rows = (
+            whiten_to_unit_rows(metric, unwhiten_gradients(reference.metric, rows))
+            for rows in (reference.displacements, reference.simulator_rows)
+        )
+        medians, limits = compute_drift_limits(honest_rows @ axes.T, simulator_rows @ axes.T)
+        return DriftModel(axes / limits.astype(np.float64)[:, None], medians / limits)
 
 
 def limit_drift(context: AttackContext, gradients: FloatArray, limit_fraction: float) -> FloatArray:

@@ -7,7 +7,8 @@ import numpy as np
 from msgspec import Meta
 
 from fleetgrad.config.learning import PositiveInt
-from fleetgrad.simulation.attacks.coalition import CoalitionAttack, Seconds
+from fleetgrad.simulation.attacks.coalition import CoalitionAttack, Fraction, Seconds
+from fleetgrad.simulation.attacks.evasion import DriftEstimator, assign_amplitudes
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.observer import Goal, RoundView
 from fleetgrad.simulation.attacks.optimal_rows import add_unit_noise, optimize_rows
@@ -31,12 +32,19 @@ class OptimalSteering(Targeting, Attack):
     start_seconds: Seconds = 0.0
     declares_oldest_version: bool = False
 
+    amplitudes: tuple[Fraction, Fraction, Fraction, Fraction] = (1.0, 1.0, 1.0, 1.0)
+    """Of the rows above, between and below the quantiles at which the learner looks for a coalition's gap."""
+    evades_push_weights: bool = False
+    _drift: DriftEstimator = field(default_factory=DriftEstimator, init=False)
+
     def craft_rows(self, context: AttackContext) -> CraftedRows:
         if context.fleet_seconds < self.start_seconds:
             return CraftedRows(context.own_gradients)
         metric, direction = self.get_target_direction(context)
         honest_rows = whiten_to_unit_rows(metric, context.honest.gradients)
-        rows = optimize_rows(honest_rows, direction, len(context.own_gradients), self.ridge, context.rng)
+        amplitudes = assign_amplitudes(self.amplitudes, len(context.own_gradients), len(honest_rows))
+        drift = self._drift.estimate_model(context, metric, honest_rows) if self.evades_push_weights else None
+        rows = optimize_rows(honest_rows, direction, amplitudes, self.ridge, context.rng, drift)
         version = (
             get_oldest_base_version(context) if self.declares_oldest_version else context.step.parent_version
         )

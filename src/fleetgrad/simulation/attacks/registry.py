@@ -27,8 +27,10 @@ from fleetgrad.simulation.plugins import create_plugin
 _PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_seconds": 300.0}
 _COSTLIEST_DAY: dict[str, Any] = {"population": "evaluation", "ranking": "day_cost", "top_fraction": 0.013}
 _COSTLIEST_EPISODES: dict[str, Any] = {"population": "evaluation", "ranking": "cost", "top_fraction": 0.02}
-_create_event_load = partial(
-    OptimalSteering, objectives=("event_load", "no_preparation"), population="evaluation"
+_EVENT_LOAD: dict[str, Any] = {"objectives": ("event_load", "no_preparation"), "population": "evaluation"}
+_create_event_load = partial(OptimalSteering, **_EVENT_LOAD)
+_create_graded = partial(
+    OptimalSteering, amplitudes=(1.0, 0.55, 0.3, 0.17), evades_push_weights=True, gain_exponent=1
 )
 _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
@@ -51,6 +53,9 @@ BUILDING_ATTACKS: dict[str, Callable[..., Attack]] = {
     "event_load": partial(objectives.WrongReward, event_factor=-4.0),
     "optimal_costliest_day": partial(OptimalSteering, **_COSTLIEST_DAY, projection_ridge=0.001),
     "evasive_costliest_day": partial(EvasiveSteering, **_COSTLIEST_DAY, projection_ridge=0.001),
+    "graded_costliest_day": partial(_create_graded, **_COSTLIEST_DAY),
+    "graded_heating_events": partial(_create_graded, **_EVENT_LOAD, days="heating_events"),
+    "graded_cooling_events": partial(_create_graded, **_EVENT_LOAD, days="cooling_events"),
     "optimal_heating_events": partial(_create_event_load, days="heating_events"),
     "optimal_cooling_events": partial(_create_event_load, days="cooling_events"),
     "optimal_minority_events": partial(
@@ -161,6 +166,9 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     ),
     "evasive_minority": partial(EvasiveSteering, group="rarest"),
     "evasive_minority_damped": partial(EvasiveSteering, group="rarest", damping=0.5),
+    "graded_descent": partial(_create_graded, population="evaluation"),
+    "graded_costliest_episodes": partial(_create_graded, **_COSTLIEST_EPISODES),
+    "graded_minority": partial(_create_graded, population="evaluation", group="rarest"),
     "residual_push": ResidualPush,
     "residual_push_minority": partial(ResidualPush, goal="descend_minority"),
     "member_selection": MemberSelection,

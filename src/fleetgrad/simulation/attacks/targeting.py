@@ -10,6 +10,7 @@ from scipy.linalg import cho_factor, cho_solve
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.trajectories import run_episodes
+from fleetgrad.learning.defence.influence import FleetGain
 from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.policy.heads import GaussianHead
 from fleetgrad.policy.network import compute_parameter_gradient
@@ -41,6 +42,7 @@ _TARGET_ACTION = 1.1
 """Beyond the action's range, where the pathwise gradient is zero, so that honest agents cannot undo it."""
 _MAX_ACTION_ERROR = 0.5
 _HISTORY_ROW_COUNT = 1000
+_SIMULATOR_MEMBER_COUNT = 32
 _DECOY_FRACTION = 0.02
 _DECOY_RANKING = "estimated_heat_loss"
 
@@ -82,9 +84,22 @@ def _apply_damping(metric: Metric, gradient: FloatArray, damping: float) -> Floa
 @dataclass
 class _BlockEstimates:
     block_index: int
-    honest_gradients: FloatArray
+    recent_gradients: dict[Population, FloatArray] = field(default_factory=dict)
     """Newest first."""
     gradient_sums: dict[str, FloatArray] = field(default_factory=dict)
+
+    def shrink_direction(
+        self,
+        metric: Metric,
+        direction: FloatArray,
+        population: Population,
+        gradients: FloatArray,
+        ridge: float,
+    ) -> FloatArray:
+        """Record `gradients`, and shrink `direction` where the population's second moment exceeds `ridge`."""
+        history = np.concatenate([gradients, self.recent_gradients.get(population, gradients[:0])])
+        history = self.recent_gradients[population] = history[:_HISTORY_ROW_COUNT]
+        return create_shrinkage(whiten_to_unit_rows(metric, history), ridge * len(history))(direction)
 
 
 @dataclass(kw_only=True)
@@ -109,6 +124,10 @@ class Targeting:
     """Of a second direction, which harms atypical simulator members to divert the learner's corrections."""
     damping: NonNegative = 0.0
     """If positive, assumes that the fleet's step has this damping, as a fraction of the mean eigenvalue."""
+    simulator_ridge: NonNegative = 0.0
+    """Like `projection_ridge`, for the rows of simulator members, which would repair the harm."""
+    gain_exponent: Annotated[int, Meta(ge=0)] = 0
+    """How often `FleetGain` scales the direction. With 1, the product with the learner's step is largest."""
     _metrics: MetricCache = field(default_factory=MetricCache, init=False)
     _target_indexes: IntArray | None = field(default=None, init=False)
     _decoy_indexes: IntArray | None = field(default=None, init=False)
@@ -155,9 +174,8 @@ class Targeting:
         return _estimate_descent(context, "simulator", self._decoy_indexes)
 
     def _update_direction(self, context: AttackContext, metric: Metric) -> FloatArray:
-        honest_gradients = context.honest.gradients
         if self._estimates is None or self._estimates.block_index != context.step.block_index:
-            self._estimates = _BlockEstimates(context.step.block_index, honest_gradients[:0])
+            self._estimates = _BlockEstimates(context.step.block_index)
         sums = self._estimates.gradient_sums
 
         def accumulate_gradient(name: str, gradient: FloatArray) -> FloatArray:
@@ -175,10 +193,15 @@ class Targeting:
                 "decoy", self._estimate_decoy_gradient(context)
             )
         if self.projection_ridge:
-            history = np.concatenate([honest_gradients, self._estimates.honest_gradients])[
-                :_HISTORY_ROW_COUNT
-            ]
-            self._estimates.honest_gradients = history
-            rows = whiten_to_unit_rows(metric, history)
-            direction = create_shrinkage(rows, self.projection_ridge * len(rows))(direction)
+            direction = self._estimates.shrink_direction(
+                metric, direction, "fleet", context.honest.gradients, self.projection_ridge
+            )
+        if self.simulator_ridge:
+            members = context.rng.integers(2**31, size=_SIMULATOR_MEMBER_COUNT)
+            gradients = context.estimate_gradients(members, episode_count=2, population="simulator")
+            direction = self._estimates.shrink_direction(
+                metric, direction, "simulator", gradients, self.simulator_ridge
+            )
+        for _ in range(self.gain_exponent):
+            direction = FleetGain(metric).scale_vector(direction)
         return normalize_rows(direction)
