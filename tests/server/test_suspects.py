@@ -170,6 +170,16 @@ def test_negated_rewards_are_suspect_unless_the_whole_fleet_opposes_the_simulato
     assert all("oppose the simulator's" in text for text in evidence.values())
 
 
+def test_outlier_that_fits_the_simulator_is_ranked_first_but_is_no_suspect():
+    agent_indexes = np.repeat(np.arange(200), 30)
+    statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 7))
+    statistics[agent_indexes < 3] = [0, -2.5, 0, 0, 0, 0, 0]
+    statistics[:90, 5] = np.repeat([-1.0, 0.0, 2.5], 30)
+    _, scores, _ = score_devices(agent_indexes, 0 * agent_indexes, statistics, np.empty(0, int))
+    assert scores[0] >= SUSPECT_SCORE > scores[1] > scores[3:].max()
+    assert scores[2] < np.median(scores)
+
+
 def test_quarantined_devices_do_not_hide_others_with_the_same_fault():
     def replace_with_noise(rows, harm, rng):
         rows[:70] = 0.3 * rng.normal(size=rows[:70].shape)

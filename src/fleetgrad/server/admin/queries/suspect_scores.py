@@ -2,7 +2,8 @@
 
 Honest buildings differ, so a device's mean of `n` rows has covariance `between + within / n`. Both terms
 are fitted to the bulk of the fleet. The bulk may be hostile, and an attack's victims are far from it too. So
-a distance from the bulk counts only if the device also fits the learner's simulator worse than the bulk does.
+a distance from the bulk makes a suspect only if the device also fits the learner's simulator worse than the
+bulk does. Other devices are ranked by the distance that the simulator does not explain.
 journal/suspects.md has the measurements.
 """
 
@@ -20,6 +21,7 @@ from fleetgrad.coordinator.row_statistics import (
 
 SUSPECT_SCORE = 4.0
 
+_MAX_UNCONFIRMED_SCORE = 3.9
 _MIN_BETWEEN_VARIANCE = 0.02
 _INITIAL_BETWEEN_VARIANCE = 0.1
 _BULK_FRACTION = 0.75
@@ -28,9 +30,10 @@ _LAG_ITERATION_COUNT = 2
 _PRIOR_ROW_COUNT = 20
 """Shrinks the offset of a lag that few rows have towards zero."""
 _MAX_FITTED_ROW_COUNT = 100_000
-_MAX_SCORE_PER_MISFIT = 3.0
+_SIMULATOR_WEIGHT = 3.0
+"""The distance that one deviation in a simulator statistic confirms or explains."""
 _MAX_CHANCE_SUPPORT = 1.0
-"""In deviations. A better fit than this in one simulator statistic offsets a worse fit in the other."""
+"""In deviations. A simulator statistic that exceeds the bulk's by more is evidence for the device."""
 _REFERENCE_QUANTILE = 0.85
 """If more devices than this oppose the simulator, it is wrong, and opposition is measured from theirs."""
 
@@ -146,10 +149,12 @@ def score_devices(
     if len(devices) == 0 or statistics.shape[1] <= FLEET_STATISTIC_COUNT:
         return DeviceScores(devices, distances, deviations)
     fits = deviations[:, FLEET_STATISTIC_COUNT:]
-    misfits = -fits.min(axis=1) - np.maximum(fits.max(axis=1) - _MAX_CHANCE_SUPPORT, 0)
-    scores = np.minimum(distances, _MAX_SCORE_PER_MISFIT * misfits)
+    supports = np.maximum(fits.max(axis=1) - _MAX_CHANCE_SUPPORT, 0)
+    scores = np.minimum(distances, _SIMULATOR_WEIGHT * (-fits.min(axis=1) - supports))
     negations = _score_negation(agent_indexes, statistics[:, SIMULATOR_AGREEMENT_INDEX])
     is_negated = negations > np.maximum(scores, 0)
     scores[is_negated] = negations[is_negated]
     deviations[is_negated, SIMULATOR_AGREEMENT_INDEX] = -negations[is_negated]
-    return DeviceScores(devices, scores, deviations)
+    unexplained = np.maximum(scores, distances - _SIMULATOR_WEIGHT * supports)
+    unconfirmed = _MAX_UNCONFIRMED_SCORE * np.tanh(unexplained / _MAX_UNCONFIRMED_SCORE)
+    return DeviceScores(devices, np.where(scores >= SUSPECT_SCORE, scores, unconfirmed), deviations)
