@@ -1,4 +1,4 @@
-"""Print where the main process of `fleetgrad bench simulate` spends its wall time.
+"""Print where the main process and the learner of `fleetgrad bench simulate` spend their wall time.
 
 Usage: python benchmarks/simulate_phases.py HOURS [WORKER_COUNT]
 """
@@ -9,25 +9,33 @@ from collections import defaultdict
 from typing import Any
 
 from fleetgrad.bench.simulate import run_simulate_benchmark
-from fleetgrad.learning.learner import NaturalGradientLearner
-from fleetgrad.simulation import virtual, virtual_fleet
+from fleetgrad.learning import learner, reference
+from fleetgrad.learning.states import States
+from fleetgrad.simulation import virtual
+from fleetgrad.simulation.learner_host import LearnerHost, LearnerRuntime
+from fleetgrad.simulation.parallel_simulator import ParallelSimulator
 from fleetgrad.simulation.report import RunRecorder
+from fleetgrad.simulation.virtual_fleet import VirtualFleet
 
 PHASES = {
     virtual: ["create_genesis_entry", "commit_local_round"],
-    virtual_fleet.VirtualFleet: [
-        "share_fits",
+    VirtualFleet: [
         "run_round",
-        "_run_honest_members",
         "_call_workers",
-        "_receive_computed_jobs",
         "_start_new_jobs",
-        "_craft_gradients",
+        "_receive_computed_jobs",
         "_submit_jobs",
+        "_craft_gradients",
     ],
-    NaturalGradientLearner: ["prepare_step", "compute_step"],
     RunRecorder: ["record_policy", "create_report"],
+    LearnerHost: ["prepare_step", "compute_step"],
+    learner.NaturalGradientLearner: ["prepare_step", "_choose_distance"],
+    learner: ["aggregate_rows", "limit_step"],
+    reference: ["States", "create_metric", "compute_displacements", "TrustedStep"],
+    States: ["compute_fisher"],
+    ParallelSimulator: ["sample_observations", "_receive_results"],
 }
+MIN_PRINTED_SECONDS = 0.2
 durations: defaultdict[str, list[float]] = defaultdict(list)
 
 
@@ -35,24 +43,36 @@ def record_durations(owner: object, name: str) -> None:
     function = getattr(owner, name)
 
     def call_timed(*arguments: Any, **options: Any) -> Any:
-        start_time, caller = time.perf_counter(), sys._getframe(1)
+        start_time, caller_name = time.perf_counter(), sys._getframe(1).f_code.co_name
         result = function(*arguments, **options)
-        label = f"{name} in {caller.f_code.co_name}"
-        durations[label].append(time.perf_counter() - start_time)
+        durations[f"{name} in {caller_name}"].append(time.perf_counter() - start_time)
         return result
 
     setattr(owner, name, call_timed)
 
 
-def main() -> None:
+def print_durations() -> None:
+    for label, values in durations.items():
+        if sum(values) > MIN_PRINTED_SECONDS:
+            print(f"{len(values)} x {1000 * sum(values) / len(values):.0f} ms: {label}", flush=True)
+    durations.clear()
+
+
+def instrument_process() -> None:
     for owner, names in PHASES.items():
         for name in names:
             record_durations(owner, name)
-    result = run_simulate_benchmark(None, float(sys.argv[1]), *map(int, sys.argv[2:]))
-    for label, values in durations.items():
-        print(f"{sum(values):.1f} s = {len(values)} x {1000 * sum(values) / len(values):.0f} ms: {label}")
-    print({name: round(value, 2) for name, value in result.items()})
+    close_runtime = LearnerRuntime.close
+
+    def print_and_close(self: LearnerRuntime) -> None:
+        print_durations()
+        close_runtime(self)
+
+    LearnerRuntime.close = print_and_close
 
 
+instrument_process()  # a child process imports this module too
 if __name__ == "__main__":
-    main()
+    figures = run_simulate_benchmark(None, float(sys.argv[1]), *map(int, sys.argv[2:]))
+    print_durations()
+    print({name: round(value, 3) for name, value in figures.items()})

@@ -65,12 +65,20 @@ def test_command_trains_under_attack_within_the_budget_and_saves_its_outputs(tmp
 def test_result_depends_on_the_seed_and_not_on_the_worker_count():
     reports = [
         simulate("hours=0.1", f"seed={seed}", worker_count=worker_count)
-        for seed, worker_count in [(1, 1), (1, 3), (2, 1)]
+        for seed, worker_count in [(1, 1), (1, 4), (2, 1)]
     ]
     first, second, third = (msgspec.structs.replace(report, wall_seconds=0) for report in reports)
     assert first == second
     assert first.committed_versions > 0
     assert first.final_return != third.final_return
+
+
+@pytest.mark.slow
+def test_attack_that_inspects_the_learner_gives_the_same_result_after_it_ran_in_its_own_process():
+    overrides = ("hours=0.04", "fleet.attack=subgroup", "learning.episodes_per_gradient=2")
+    expected, actual = (simulate(*overrides, worker_count=count) for count in (1, 4))
+    assert actual.committed_versions > 2
+    assert (actual.curve, actual.mean_diagnostics) == (expected.curve, expected.mean_diagnostics)
 
 
 def test_failover_replaces_the_learner_at_its_interval(monkeypatch):
@@ -80,7 +88,7 @@ def test_failover_replaces_the_learner_at_its_interval(monkeypatch):
         learners.append(Mock(wraps=create_learner(*arguments)))
         return learners[-1]
 
-    monkeypatch.setattr("fleetgrad.simulation.virtual.create_learner", record_learner)
+    monkeypatch.setattr("fleetgrad.simulation.learner_host.create_learner", record_learner)
     simulate("hours=0.1", "failover_interval_minutes=2.5", "learning.episodes_per_gradient=2")
     assert [learner.prepare_step.call_count for learner in learners] == [4, 5, 3]
 
@@ -92,7 +100,7 @@ def test_fleet_trains_on_after_an_automatic_rollback_which_the_report_counts(mon
         return StepResult(np.ones(row_count, bool), np.ones(block_size, np.int32), **rollback)
 
     monkeypatch.setattr(
-        "fleetgrad.simulation.virtual.create_learner", lambda *_: Mock(compute_step=compute_step)
+        "fleetgrad.simulation.learner_host.create_learner", lambda *_: Mock(compute_step=compute_step)
     )
     report = simulate("hours=0.37", "fleet.attack=none", "learning.episodes_per_gradient=2")
     assert (report.rollback_count, report.paused_rounds["automatic_rollback"]) == (1, 20)

@@ -16,7 +16,8 @@ def run_simulate_benchmark(
 ) -> dict[str, Any]:
     """Simulate a scenario, by default Murrow Grid at full size, with every gradient really computed.
 
-    `serial_cpu_seconds` is the attack, the learning step and the commit: no number of cores can shorten it.
+    `serial_cpu_seconds` is that of the main thread. It leaves out what the learner does in another thread or
+    process, which benchmarks/simulate_phases.py times.
     """
     start_time, start_thread_seconds = time.monotonic(), time.thread_time()
     report = simulate_scenario(load_scenario(scenario, [f"hours={hours}"]), workers).report

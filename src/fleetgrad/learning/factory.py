@@ -11,6 +11,7 @@ from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.interface import Learner
 from fleetgrad.learning.learner import NaturalGradientLearner
+from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.basis import BlockBasis, compute_parameter_digest
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
@@ -73,7 +74,12 @@ def create_basis(policy_config: PolicyConfig, task: Task) -> BlockBasis:
     return BlockBasis(replace(spec, initial_weights_digest=compute_parameter_digest(parameters)), parameters)
 
 
-def create_learner(config: LearningConfig, basis: BlockBasis, task: Task, seed: int) -> Learner:
+def create_learner(
+    config: LearningConfig, basis: BlockBasis, task: Task, seed: int, simulator: Simulator | None = None
+) -> Learner:
+    """`simulator` replaces `Simulator(config, basis, task)`, and must give the same results."""
     if config.algorithm not in ("default", "unfiltered"):
         raise InputError(f"algorithm={config.algorithm!r} is unknown, expected 'default' or 'unfiltered'")
-    return NaturalGradientLearner(config, basis, task, seed, is_defended=config.algorithm == "default")
+    return NaturalGradientLearner(
+        config, basis, task, seed, is_defended=config.algorithm == "default", simulator=simulator
+    )

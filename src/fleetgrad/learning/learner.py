@@ -43,13 +43,20 @@ class NaturalGradientLearner:
     """
 
     def __init__(
-        self, config: LearningConfig, basis: BlockBasis, task: Task, seed: int, *, is_defended: bool
+        self,
+        config: LearningConfig,
+        basis: BlockBasis,
+        task: Task,
+        seed: int,
+        *,
+        is_defended: bool,
+        simulator: Simulator | None = None,
     ) -> None:
         if basis.spec.block_size > MAX_BLOCK_SIZE:
             advice = advise_smaller_blocks(basis.spec, lambda spec: spec.block_size <= MAX_BLOCK_SIZE)
             raise InputError(f"block_size={basis.spec.block_size} exceeds {MAX_BLOCK_SIZE}; {advice}")
         self._config, self._seed, self._is_defended = config, seed, is_defended
-        self._simulator = Simulator(config, basis, task)
+        self._simulator = simulator or Simulator(config, basis, task)
         self._references: dict[tuple[object, ...], Reference] = {}
 
     def prepare_step(self, context: StepContext) -> None:
@@ -144,7 +151,7 @@ class NaturalGradientLearner:
             try:
                 self._references = {key: Reference(self._config, self._simulator, context, self._seed)}
             except FloatingPointError as error:
-                self._simulator.get_episodes.cache_clear()
+                self._simulator.clear_episodes()
                 return str(error)
         return self._references[key]
 

@@ -1,20 +1,18 @@
 """Everything that a step needs to know about its reference policy, the parent, before gradients arrive."""
 
-from functools import partial
-
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.defence.aggregate import compute_unit_scales
 from fleetgrad.learning.defence.concentration import compute_norm_bound
-from fleetgrad.learning.defence.displacements import compute_displacements
+from fleetgrad.learning.defence.displacements import compute_displacements, list_anchors
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.optimizer.metric import create_metric
 from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
 from fleetgrad.learning.optimizer.trusted_step import TrustedStep
-from fleetgrad.learning.simulator import MemberBatch, Simulator
+from fleetgrad.learning.simulator import GradientCall, MemberBatch, Simulator
 from fleetgrad.learning.states import States
 from fleetgrad.policy.quantizer import get_relative_noise
 
@@ -43,7 +41,11 @@ class Reference:
         )
 
         self._batches = simulator.draw_batches(rng)
-        gradients = self._estimate_gradients(self.parameters, self._batches)
+        policies = [context.history.get_coefficients(version), *list_anchors(context, state.first_version)]
+        simulator.prefetch_results(
+            self._list_gradient_calls(self.parameters, self._batches),
+            [(policy, self._episode_seed) for policy in policies],
+        )
 
         observations = simulator.sample_observations(self.parameters, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
@@ -55,6 +57,14 @@ class Reference:
             )
         )
 
+        gradients = self._estimate_gradients(self.parameters, self._batches)
+        if (
+            config.corrective_steps and version > state.first_version
+        ):  # most agents may have used this version
+            previous_parameters = self.get_parameters(version - 1)
+            simulator.prefetch_results(
+                self._list_gradient_calls(previous_parameters, self._batches[:_CORRECTIVE_BATCH_COUNT])
+            )
         self.simulator_rows, norms = self._convert_to_rows(gradients), compute_row_norms(gradients)
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
@@ -73,9 +83,9 @@ class Reference:
         else:
             seeds = [self._episode_seed]
             policies.append(trusted.add_deltas(trusted.compute_deltas_from(parent)))
-        returns = [
-            self._simulator.get_episodes(policy, seed).returns for policy in policies for seed in seeds
-        ]
+        calls = [(policy, seed) for policy in policies for seed in seeds]
+        self._simulator.prefetch_results([], calls)
+        returns = [self._simulator.get_episodes(*call).returns for call in calls]
         return np.reshape(returns, (len(policies), -1))
 
     def get_parameters(self, version: int) -> FloatArray:
@@ -93,8 +103,12 @@ class Reference:
         return self._convert_to_rows(self._estimate_gradients(parameters, batches))
 
     def _estimate_gradients(self, parameters: FloatArray, batches: list[MemberBatch]) -> FloatArray:
-        estimate_gradients = partial(self._simulator.estimate_gradients, parameters, self.context.block_index)
-        return np.concatenate(list(map(estimate_gradients, batches)))
+        calls = self._list_gradient_calls(parameters, batches)
+        self._simulator.prefetch_results(calls)
+        return np.concatenate([self._simulator.estimate_gradients(*call) for call in calls])
+
+    def _list_gradient_calls(self, parameters: FloatArray, batches: list[MemberBatch]) -> list[GradientCall]:
+        return [(parameters, self.context.block_index, batch) for batch in batches]
 
     def _convert_to_rows(self, gradients: FloatArray) -> FloatArray:
         rows = self.metric.whiten_gradients(gradients)

@@ -1,6 +1,6 @@
 """The learner's own simulator. Every result is a function of its arguments, so caching changes nothing."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
 from typing import NamedTuple
 
@@ -45,6 +45,12 @@ class SampledEpisodes(NamedTuple):
     """The episode of each observation."""
 
 
+GradientCall = tuple[FloatArray, int, MemberBatch]
+"""The arguments of `Simulator.estimate_gradients`."""
+EpisodeCall = tuple[Coefficients, int]
+"""The arguments of `Simulator.get_episodes`."""
+
+
 class Simulator:
     def __init__(self, config: LearningConfig, basis: BlockBasis, task: Task) -> None:
         self._config, self.basis, self._task = config, basis, get_training_task(task)
@@ -62,9 +68,20 @@ class Simulator:
         self.get_parameters = lru_cache(_CACHED_VERSION_COUNT)(basis.reconstruct)
         # A cached method would form a reference cycle, and keep the memory of every earlier job.
         episode_count = max(episode_count, 4 * _MIN_EPISODE_COUNT)
-        self.get_episodes = lru_cache(_CACHED_VERSION_COUNT)(
+        self._get_episodes = lru_cache(_CACHED_VERSION_COUNT)(
             partial(_sample_episodes, basis.spec, self._task, self.get_parameters, episode_count)
         )
+
+    def prefetch_results(
+        self, gradient_calls: Sequence[GradientCall], episode_calls: Sequence[EpisodeCall] = ()
+    ) -> None:
+        """Announce calls that may follow. A subclass can compute them in parallel."""
+
+    def get_episodes(self, coefficients: Coefficients, seed: int) -> SampledEpisodes:
+        return self._get_episodes(coefficients, seed)
+
+    def clear_episodes(self) -> None:
+        self._get_episodes.cache_clear()
 
     def sample_observations(self, parameters: FloatArray, rng: np.random.Generator) -> FloatArray:
         """Return finite observations that the policy visits, in a random order."""

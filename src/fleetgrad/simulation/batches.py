@@ -10,7 +10,7 @@ import numpy as np
 
 from fleetgrad.simulation.gradients import GradientJob, Trainer
 
-TARGET_BATCH_COUNT = 20
+TARGET_BATCH_COUNT = 14
 """A round waits for its slowest batch, but each batch repeats the environment's per-step overhead."""
 _MIN_BATCH_MULTIPLICATIONS = 10**8
 """In the forward pass. Below it, that overhead dominates."""

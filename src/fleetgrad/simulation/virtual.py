@@ -11,6 +11,7 @@ import math
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -26,24 +27,23 @@ from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_tabl
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import create_step_context
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import Learner
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.batches import compute_batch_size_range
 from fleetgrad.simulation.gradients import Trainer
+from fleetgrad.simulation.learner_host import LearnerHost
 from fleetgrad.simulation.outages import find_failed_replicas, has_quorum
+from fleetgrad.simulation.process_plan import plan_processes
 from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.shard import Provisioning
 from fleetgrad.simulation.virtual_fleet import VirtualFleet
 from fleetgrad.simulation.virtual_worker import VirtualWorker
-from fleetgrad.simulation.workers import CONTEXT, WorkerPool, count_usable_cores
+from fleetgrad.simulation.workers import ClaimCounter, WorkerPool
 from fleetgrad.storage.archive import Archive
 
-_CORES_PER_RESERVED_CORE = 16
-"""The learning step is on the critical path of a large machine, so it should not wait for a core."""
-_ONLINE_AGENTS_PER_SHARD = 50
+_ONLINE_AGENTS_PER_SHARD = 25
 _MAX_SHARD_COUNT = 240
 _COMPUTE_ROUNDS = 1 / 15
 _FIT_INTERVAL_ROUNDS = 30
@@ -54,12 +54,6 @@ def _create_enrolment(trainer: Trainer, provisioning: Provisioning) -> Enrolment
     member_indexes = range(trainer.scenario.fleet.enrolled_count)
     labels = trainer.task.get_member_labels("fleet", np.array(member_indexes))
     return Enrolment(provisioning.create_devices(member_indexes, labels))
-
-
-def _prepare_learner(learner: Learner, archive: Archive) -> Learner:
-    archive.refresh_state()
-    learner.prepare_step(create_step_context(archive))
-    return learner
 
 
 def commit_local_round(archive: Archive, learner: Learner, candidates: list[Candidate], now: float) -> Round:
@@ -103,7 +97,6 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     np.empty(_MAX_REUSED_ALLOCATION_BYTES, np.uint8)
     trainer = Trainer(scenario)
     scenario, basis, round_seconds = trainer.scenario, trainer.basis, scenario.coordinator.round_seconds
-    learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
     server_private_key = hashlib.blake2b(
         f"simulation {scenario.seed}".encode(), digest_size=KEY_SIZE
     ).digest()
@@ -117,32 +110,35 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     )
     shard_count = min(math.ceil(scenario.fleet.online_count / _ONLINE_AGENTS_PER_SHARD), _MAX_SHARD_COUNT)
     member_ranges = [range(index, scenario.fleet.enrolled_count, shard_count) for index in range(shard_count)]
-    reserved_count = worker_count // _CORES_PER_RESERVED_CORE
-    batch_count = scenario.fleet.online_count // compute_batch_size_range(trainer)[0]
+    min_size, max_size = compute_batch_size_range(trainer)
+    online_count = scenario.fleet.online_count
     # A worker without a shard still computes gradients.
-    worker_count = min(worker_count - reserved_count, max(shard_count, batch_count))
-    fills_large_machine = reserved_count > 0 and worker_count + reserved_count == count_usable_cores()
+    plan = plan_processes(
+        min(worker_count, max(shard_count, online_count // min_size)),
+        online_count // (scenario.coordinator.min_window_rounds * max_size),
+    )
     round_count = max(round(scenario.hours * 3600 / round_seconds), 1)
     failover_seconds = 60 * scenario.failover_interval_minutes
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory, threadpool_limits(1):
         path = Path(directory) / "archive.sqlite"
         archive = Archive(path)
         archive.connection.execute("PRAGMA synchronous = OFF")  # the file does not outlive the run
-        learner_archive = Archive(path, read_only=True)  # the learner prepares its step in another thread
-        shared_arguments = (scenario, provisioning, server_private_key, path, CONTEXT.Value("q", 0))
+        shared_arguments = (scenario, provisioning, server_private_key, path, ClaimCounter())
         argument_lists = [
-            (*shared_arguments, index, member_ranges[index::worker_count]) for index in range(worker_count)
+            (*shared_arguments, index, member_ranges[index :: plan.worker_count])
+            for index in range(plan.worker_count)
         ]
-        # The pool closes first, which ends any call that the thread waits for.
-        with ThreadPoolExecutor(1) as executor, WorkerPool(VirtualWorker, argument_lists) as pool:
+        with (
+            WorkerPool(VirtualWorker, argument_lists, [[core] for core in plan.worker_cores]) as pool,
+            closing(LearnerHost(scenario, path, plan)) as learner,
+            ThreadPoolExecutor(1) as executor,
+        ):
             # All of this overlaps with the workers' start.
             recorder = RunRecorder(scenario, trainer.task, basis.spec)
             enrolment = executor.submit(_create_enrolment, trainer, provisioning)
             archive.append_entries([create_genesis_entry(scenario.job)])
             recorder.record_policy(0.0, 0, basis.reconstruct(archive.get_coefficients(0)))
             archive.append_entries([create_entry(archive.state, enrolment.result(), 0.0)])
-            if fills_large_machine:
-                pool.pin_workers()
             fleet = VirtualFleet(pool, archive, trainer)
             for closed_count in range(1, round_count + 1):
                 close_time = closed_count * round_seconds
@@ -150,13 +146,13 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                 open_time = close_time - round_seconds
                 if (closed_count - 1) % _FIT_INTERVAL_ROUNDS == 0:
                     fleet.share_fits(close_time + _FIT_INTERVAL_ROUNDS * round_seconds)
-                if open_time // failover_seconds != close_time // failover_seconds:
-                    learner = create_learner(scenario.learning, basis, trainer.task, scenario.seed)
-                prepared_learner = executor.submit(_prepare_learner, learner, learner_archive)
-                candidates = fleet.run_round(prepared_learner.result, open_time, close_time, lookahead_time)
+                is_failover = open_time // failover_seconds != close_time // failover_seconds
+                learner.start_preparation(replaces_learner=closed_count == 1 or is_failover)
+                candidates = fleet.run_round(learner.get_learner, open_time, close_time, lookahead_time)
+                learner.prepare_step(create_step_context(archive))
                 if not has_quorum(find_failed_replicas(scenario.replica_outages, close_time)):
                     candidates = []
-                body = commit_local_round(archive, prepared_learner.result(), candidates, close_time)
+                body = commit_local_round(archive, learner, candidates, close_time)
                 for record in decode_manifest(body.manifest):
                     trainer.record_outcome(record.agent_index - 1, OutcomeCode(record.code).name.lower())
                 version = archive.state.version
@@ -167,9 +163,9 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                     break
             parameters = basis.reconstruct(archive.get_coefficients(version))
             recorder.record_policy(close_time, version, parameters)
+            learner.stop_process()
             statistics = fleet.get_statistics(close_time)
         report = recorder.create_report(statistics, archive.iterate_rounds(0), time.monotonic() - start_time)
         report.rounds_over_adversary_bound = _count_rounds_over_bound(archive, trainer)
-        learner_archive.close()
         archive.close()
     return RunResult(report, trainer.task, basis.spec, parameters)

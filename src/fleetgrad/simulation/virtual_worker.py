@@ -3,7 +3,6 @@
 import itertools
 from bisect import bisect_right
 from functools import partial
-from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +19,7 @@ from fleetgrad.simulation.gradients import Trainer
 from fleetgrad.simulation.outages import find_failed_replicas, has_quorum, list_total_outage_times
 from fleetgrad.simulation.shard import Member, PendingJob, Provisioning, Shard, create_gradient_job
 from fleetgrad.simulation.statistics import FleetStatistics
+from fleetgrad.simulation.workers import ClaimCounter
 from fleetgrad.storage.archive import Archive
 
 
@@ -35,7 +35,7 @@ class VirtualWorker:
         provisioning: Provisioning,
         server_private_key: bytes,
         archive_path: Path,
-        next_batch_number: "Synchronized[int]",
+        claims: ClaimCounter,
         worker_index: int,
         member_ranges: list[range],
     ) -> None:
@@ -55,7 +55,7 @@ class VirtualWorker:
         ]
         self._pending_jobs: dict[int, tuple[Shard, PendingJob]] = {}
         self._job_numbers = itertools.count()
-        self._next_batch_number = next_batch_number
+        self._claims = claims
 
     def fit_joining_members(self, end_time: float) -> MemberFits:
         members = [index for shard in self._shards for index in shard.list_joining_members(end_time)]
@@ -84,7 +84,7 @@ class VirtualWorker:
     def compute_batches(self, batches: list[JobBatch]) -> list[RoutedJob]:
         """Compete with the other workers for `batches`, and return the jobs that this one computed."""
         computed_jobs = []
-        for batch in filter(self._claim_batch, batches):
+        for batch in filter(lambda batch: self._claims.claim_number(batch.number), batches):
             jobs = [routed.job for routed in batch.jobs]
             # The members' agents verified the same policies by digest.
             policies = [self._archive.get_coefficients(job.base_version) for job in jobs]
@@ -144,10 +144,3 @@ class VirtualWorker:
                     RoutedJob(self._worker_index, number, pending_job[2], create_gradient_job(pending_job))
                 )
         return jobs
-
-    def _claim_batch(self, batch: JobBatch) -> bool:
-        """Every worker tries every batch in order, so exactly one finds its number in the shared counter."""
-        with self._next_batch_number:
-            is_unclaimed = self._next_batch_number.value == batch.number
-            self._next_batch_number.value += is_unclaimed
-        return is_unclaimed

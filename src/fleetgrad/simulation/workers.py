@@ -8,6 +8,7 @@ import pickle
 import signal
 import traceback
 from collections.abc import Callable, Sequence
+from itertools import zip_longest
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 from types import TracebackType
@@ -25,13 +26,34 @@ def count_usable_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def _serve_calls(connection: Connection, factory: Callable[..., object], arguments: tuple[Any, ...]) -> None:
+class ClaimCounter:
+    """Shares out numbered tasks among the workers that get it as an argument of their factory."""
+
+    def __init__(self) -> None:
+        self._next_number = CONTEXT.Value("q", 0)
+
+    def reset_count(self) -> None:
+        self._next_number.value = 0
+
+    def claim_number(self, number: int) -> bool:
+        """Every worker tries every number in order from 0, so exactly one finds it in the counter."""
+        with self._next_number:
+            is_unclaimed: bool = self._next_number.value == number
+            self._next_number.value += is_unclaimed
+        return is_unclaimed
+
+
+def _serve_calls(
+    connection: Connection, factory: Callable[..., object], arguments: tuple[Any, ...], cores: Sequence[int]
+) -> None:
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # either can be sent to the whole process group
         signal.signal(signal_number, signal.SIG_IGN)  # the parent ends its workers
     try:
         gc.set_threshold(100_000)  # at the default, the cyclic collector scans all agents again and again
         target = factory(*arguments)
         threadpool_limits(1)
+        if cores:
+            os.sched_setaffinity(0, cores)
         connection.send((None, os.getpid()))
         while True:
             method_name, arguments = connection.recv()
@@ -58,19 +80,27 @@ def _receive_result(connection: Connection, process: BaseProcess) -> Any:
 
 
 class WorkerPool:
-    """Worker i holds `factory(*argument_lists[i])`."""
+    """Worker i holds `factory(*argument_lists[i])`, and is bound to `core_lists[i]` if that exists.
 
-    def __init__(self, factory: Callable[..., object], argument_lists: Sequence[tuple[Any, ...]]) -> None:
+    Unbound workers that wake together often queue for one core. A worker ends when its parent does.
+    """
+
+    def __init__(
+        self,
+        factory: Callable[..., object],
+        argument_lists: Sequence[tuple[Any, ...]],
+        core_lists: Sequence[Sequence[int]] = (),
+    ) -> None:
         # By default glibc returns each batch's activations to the kernel, and faults them in again.
         os.environ.setdefault("MALLOC_MMAP_THRESHOLD_", str(2**25))
         os.environ.setdefault("MALLOC_TRIM_THRESHOLD_", str(2**28))
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # otherwise each worker starts a thread per core
         self.worker_count = len(argument_lists)
         self._connections, self._processes = [], []
-        for arguments in argument_lists:
+        for arguments, cores in zip_longest(argument_lists, core_lists, fillvalue=()):
             connection, worker_connection = CONTEXT.Pipe()
             process = CONTEXT.Process(
-                target=_serve_calls, args=(worker_connection, factory, arguments), daemon=True
+                target=_serve_calls, args=(worker_connection, factory, arguments, cores)
             )
             process.start()
             worker_connection.close()
@@ -84,6 +114,9 @@ class WorkerPool:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
+        self.close()
+
+    def close(self) -> None:
         for process in self._processes:
             process.kill()
         for process, connection in zip(self._processes, self._connections, strict=True):
@@ -94,12 +127,6 @@ class WorkerPool:
         """Wait until every worker has built its object, and return the process IDs."""
         self._process_ids = self._process_ids or self._receive_results()
         return self._process_ids
-
-    def pin_workers(self) -> None:
-        """Bind each worker to one of the last usable cores. Unbound, workers that wake together collide."""
-        cores = sorted(os.sched_getaffinity(0), reverse=True)
-        for process_id, core in zip(self.wait_until_started(), cores, strict=False):
-            os.sched_setaffinity(process_id, [core])
 
     def start_call(self, method_name: str, *arguments: Any) -> None:
         self._send_messages([pickle.dumps((method_name, arguments))] * self.worker_count)

@@ -6,6 +6,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.learning.states import States
+from fleetgrad.policy.coefficients import Coefficients
 
 _ANCHOR_PERIODS = (2, 8, 32, 128, 512, 2048)
 _MIN_LOSS = 0.1
@@ -16,6 +17,11 @@ _REGRESSED_STATE_COUNT = 256
 def get_anchor_version(first_version: int, version: int, period: int) -> int:
     """Return a version that is between one and two periods old, or else `first_version`."""
     return first_version + max((version - first_version) // period - 1, 0) * period
+
+
+def list_anchors(context: StepContext, first_version: int) -> list[Coefficients]:
+    versions = {get_anchor_version(first_version, context.parent_version, p) for p in _ANCHOR_PERIODS}
+    return list(map(context.history.get_coefficients, sorted(versions)))
 
 
 def compute_displacements(
@@ -31,8 +37,7 @@ def compute_displacements(
     If some simulator episodes have lost return since such an anchor version, a last row has the change in
     only their states, which gains elsewhere would hide.
     """
-    versions = {get_anchor_version(first_version, context.parent_version, p) for p in _ANCHOR_PERIODS}
-    anchors = list(map(context.history.get_coefficients, sorted(versions)))
+    anchors = list_anchors(context, first_version)
 
     def compute_anchor_outputs(states: States) -> FloatArray:
         return np.array([states.compute_outputs(simulator.get_parameters(anchor)) for anchor in anchors])
