@@ -1,6 +1,6 @@
 """Measures how late versions are when other agents replace the whole online fleet, several times.
 
-    python experiments/reconnection_storms.py DIRECTORY ONLINE_COUNT STORM_COUNT MACHINE_INDEX MACHINE_COUNT
+    python -m experiments.reconnection_storms DIRECTORY ONLINE_COUNT STORM_COUNT MACHINE_INDEX MACHINE_COUNT
 
 Create the cluster as for `fleetgrad bench scale --directory`. The first storm begins 16 s before a round is
 due, and each later one 2 s closer: few of the departing agents have then submitted. Meanwhile, 500 hostile
@@ -16,8 +16,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from fleetgrad.bench.testbed.clients import ClientGroup, enrol_identities
-
+from benchmarks.testbed.clients import ClientGroup, enrol_identities
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
@@ -77,7 +76,7 @@ def main():
         f"fleet={{enrolled_count={AlignedClient.enrolled_count}, online_count={online_count}}}",
         "fleet.attack=none",
         "fleet.adversary_fraction=0",
-        "fleet.availability_model=reconnection_storms:Cohorts",
+        "fleet.availability_model=experiments.reconnection_storms:Cohorts",
         "fleet.link_options={min_delay_seconds=1e-4, max_delay_seconds=1e-4, loss_probability=0}",
         "evaluation.episode_count=4",
     ]

@@ -145,7 +145,7 @@ class EtcdMember:
             return ReplicaState.WAITING, "etcd was stopped" if was_running else await self._start_if_safe(
                 peers
             )
-        if status is None or not status.leader:
+        if status is None or is_blocked:
             return ReplicaState.NO_QUORUM, ""
         detail = (
             await self._complete_catch_up(status, peers)
