@@ -16,7 +16,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from benchmarks.testbed.clients import ClientGroup, enrol_identities
+from benchmarks.testbed.clients import ClientGroup
+from fleetgrad.bench.controllers.fleet import enrol_identities
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.entries import Round, decode_entry
