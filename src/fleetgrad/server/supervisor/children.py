@@ -13,8 +13,12 @@ from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, ArchiveS
 from fleetgrad.server.supervisor.processes import ChildProcess
 
 _POLL_SECONDS = 0.1
-_ENVIRONMENTS = {"admin": {"MALLOC_ARENA_MAX": "1"}}
-"""glibc's arena per thread would keep each reader thread's peak resident (journal/bounded-state.md)."""
+_ENVIRONMENTS = {
+    # glibc's arena per thread would keep each reader thread's peak resident (journal/bounded-state.md).
+    "admin": {"MALLOC_ARENA_MAX": "1"},
+    # Otherwise every round faults its matrices in again (journal/round-latency.md).
+    "learner": {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**27)},
+}
 
 logger = logging.getLogger(__name__)
 
