@@ -344,11 +344,11 @@ def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_l
             identity = fleet.enrol_identity(f"python-{index}")
             runtimes.enter_context(fleet.create_runtime(identity, compute_seconds=0.3))
         device = Device(sanitized_directory / "fleetgrad-client", tmp_path, fleet.enrol_identity("c"))
-        outcomes = {1: [], 1000: [], 0.03: []}
-        for scale in (1, 1000, 0.03, 1):
+        outcomes = {1: [], 30: [], 0.03: []}
+        for scale in (1, 30, 0.03, 1):
             command = device.create_command("submit", *device.write_gradient(scale)[1])
             outcomes[scale].append(json.loads(subprocess.run(command, capture_output=True).stdout)["outcome"])
-    assert outcomes == {1: ["APPLIED"] * 2, 1000: ["FILTERED"], 0.03: ["APPLIED"]}
+    assert outcomes == {1: ["APPLIED"] * 2, 30: ["FILTERED"], 0.03: ["APPLIED"]}
 
 
 def test_discrete_policy_with_imported_weights_matches_python(sanitized_directory, tmp_path):
