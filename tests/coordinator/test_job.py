@@ -122,6 +122,13 @@ def test_repeated_upload_reuses_the_parts_of_a_failed_one(tmp_path):
     assert load_committed_job(archive).task.create_problem("fleet", INDEXES, INDEXES).days.prices.max() == 0.9
 
 
+def test_audit_lists_only_the_settings_that_were_configured():
+    archive = create_archive(JOB)
+    request = api.ConfigureTraining(api.WriteId(bytes(16), 1), {"max_version_lag": "40"})
+    archive.append_entries([plan_write(archive, request).entry])
+    assert list_audit(archive)[0].details == "max_version_lag=40"
+
+
 def test_update_names_an_event_after_the_last_day(tmp_path, caplog):
     job = create_file_job(tmp_path / "inputs")
     archive = create_archive(job)

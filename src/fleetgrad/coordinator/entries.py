@@ -165,6 +165,8 @@ class Rollback(_Record, frozen=True, tag="rollback"):
 
 class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
     config: CoordinatorConfig
+    assigned_names: tuple[str, ...] = ()
+    """The settings that the operator named. Empty before release 0.6.0."""
 
 
 class JobPart(_Record, frozen=True, tag="job_part"):

@@ -150,7 +150,7 @@ def _create_reconfiguration(config: CoordinatorConfig, settings: dict[str, Any])
         raise InputError(f"settings={settings}: {error}") from error
     if changed.time_scale != config.time_scale:
         raise InputError(f"time_scale={config.time_scale} is fixed when the cluster is created")
-    return Reconfiguration(changed)
+    return Reconfiguration(changed, tuple(settings))
 
 
 def _create_job_update(archive: Archive, request: api.UpdateJob) -> JobUpdate:

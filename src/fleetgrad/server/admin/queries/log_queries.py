@@ -163,8 +163,9 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
             action, details = "pause" if reason else "resume", [reason or ("automatic" if plan else "")]
         case entries.Rollback(source_version=source_version, step=step, reason=reason):
             action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
-        case entries.Reconfiguration(config=config):
-            action, details = "configure", [f"{k}={v}" for k, v in msgspec.structs.asdict(config).items()]
+        case entries.Reconfiguration(config=config, assigned_names=names):
+            values = msgspec.structs.asdict(config)
+            action, details = "configure", [f"{name}={values.get(name)}" for name in names or values]
         case entries.Rollout(fraction=fraction, label_shares=shares, reason=reason):
             texts = [f"{format_labels(share.labels)}: {share.fraction}" for share in shares]
             action, details = "rollout", [f"fraction={fraction}", *texts, reason]
