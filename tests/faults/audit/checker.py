@@ -85,7 +85,7 @@ class Audit:
 
     def replay_entry(self, kind, fields):
         match kind, fields:
-            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config]):
+            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config, *_]):
                 self.config = config
             case "enrolment", [devices, *_]:
                 for name, *_ in devices:
@@ -93,7 +93,7 @@ class Audit:
                         self.names.append(name)
             case "revocation", [agent_indexes, *_]:
                 self.revoked_names.update(self.names[index] for index in agent_indexes)
-            case "pause", [reason]:
+            case "pause", [reason, *_]:
                 self.is_paused = bool(reason)
             case ("rollback", [_, step, *_]) | ("job_update", [_, _, _, _, _, _, step, *_]) if step:
                 self.add_version(step)
