@@ -30,7 +30,7 @@ The computation was timed under a profiler, which inflates it, and the rest come
 
 | `bench round`, p99 | 3,000 rows | 250 rows |
 |---|---|---|
-| 0.5.0 | 0.49 to 0.50 s, and once 0.59 s | |
+| 0.5.0 | 0.49 to 0.50 s, and once 0.59 s | 0.19 s |
 | The trusted step, all prepared before the close; without the allocator's setting | 0.41 s | 0.10 s |
 | And variance-reduced corrective steps, which rerun the simulator after the close | 0.46 to 0.58 s | 0.22 s |
 
