@@ -11,6 +11,7 @@ import contextlib
 import hashlib
 import itertools
 import json
+import math
 import sqlite3
 import struct
 import sys
@@ -23,6 +24,7 @@ from msgspec import msgpack
 
 CLOCK_SKEW_SECONDS = 0.01
 APPLIED, CONFLICT, REVOKED, PENDING = 1, 5, 7, 16
+REPEATED_ROLLBACK_VERSIONS = 2880
 MANIFEST_RECORD = struct.Struct("<IIQ8sB")
 
 
@@ -57,18 +59,33 @@ def decode_manifest(data):
         yield agent_index, sequence, base_version, digest.hex(), code
 
 
-class Audit:
+class Findings:
     def __init__(self):
         self.checked_counts, self.counts, self.violations = Counter(), Counter(), defaultdict(list)
+
+    def check_promise(self, promise, is_kept, *details):
+        self.checked_counts[promise] += 1
+        if not is_kept:
+            self.violations[promise].append(repr(details))
+
+    def create_report(self):
+        return {
+            "counts": self.counts,
+            "checked_counts": self.checked_counts,
+            "violation_counts": {promise: len(details) for promise, details in self.violations.items()},
+            "examples": {promise: details[:3] for promise, details in self.violations.items()},
+        }
+
+
+class Audit(Findings):
+    def __init__(self):
+        super().__init__()
         self.names, self.agent_indexes, self.revoked_names = [None], {}, set()  # indexes start at 1
         self.decisions, self.policy_digests = {}, {}
         self.version = self.invalidation_version = 0
         self.config, self.is_paused = {}, False
-
-    def check_promise(self, promise, is_kept, *evidence):
-        self.checked_counts[promise] += 1
-        if not is_kept:
-            self.violations[promise].append(repr(evidence))
+        self.next_round, self.resume_round, self.planned_source_version = 0, None, None
+        self.automatic_rollback_version = -math.inf
 
     def replay_archives(self, archives):
         log = max(archives, key=len)
@@ -85,7 +102,7 @@ class Audit:
 
     def replay_entry(self, kind, fields):
         match kind, fields:
-            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config, *_]):
+            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config]):
                 self.config = config
             case "enrolment", [devices, *_]:
                 for name, *_ in devices:
@@ -93,12 +110,20 @@ class Audit:
                         self.names.append(name)
             case "revocation", [agent_indexes, *_]:
                 self.revoked_names.update(self.names[index] for index in agent_indexes)
-            case "pause", [reason, *_]:
-                self.is_paused = bool(reason)
-            case ("rollback", [_, step, *_]) | ("job_update", [_, _, _, _, _, _, step, *_]) if step:
+            case "pause", [reason, *rest]:
+                self.replay_pause(reason, rest[0] if rest else None)
+            case "rollback", [source_version, step, *_]:
+                source_digest = self.policy_digests.setdefault(source_version, step[2].hex())
+                self.check_promise("rollback_restores", step[2].hex() == source_digest, step[0])
+                self.add_version(step)
+                self.invalidation_version = self.version
+                if source_version == self.planned_source_version:
+                    self.automatic_rollback_version, self.planned_source_version = self.version, None
+            case "job_update", [_, _, _, _, _, _, step, *_] if step:
                 self.add_version(step)
                 self.invalidation_version = self.version
             case "round", [round_index, step, manifest, pause_reason, _, _, adversary_bound, *_]:
+                self.next_round = round_index + 1
                 applied_count = self.replay_manifest(manifest, step[0] if step else None)
                 if step:
                     min_count = max(self.config["min_accepted_count"], adversary_bound + 1)
@@ -108,6 +133,19 @@ class Audit:
                 else:
                     self.check_promise("pause_rule", pause_reason and not applied_count, round_index)
                     self.counts["paused " + pause_reason.split(":")[0]] += 1
+
+    def replay_pause(self, reason, plan):
+        """An entry with a `plan` is the learner's, and any other is an operator's."""
+        if plan and reason:
+            is_repeated = self.version - self.automatic_rollback_version <= REPEATED_ROLLBACK_VERSIONS
+            self.check_promise("lasting_pause", plan[3] is None or not is_repeated, self.version)
+            self.counts["lasting pauses"] += plan[3] is None
+            self.planned_source_version = plan[0]
+        elif plan:
+            is_due = self.resume_round is not None and self.next_round >= self.resume_round
+            self.check_promise("lasting_pause", is_due, self.next_round, self.resume_round)
+            self.check_promise("rollback_restores", self.planned_source_version is None, self.next_round)
+        self.is_paused, self.resume_round = bool(reason), plan[3] if plan and reason else None
 
     def add_version(self, step):
         self.check_promise("total_order", step[0] > self.version, step[0], self.version)
@@ -212,13 +250,7 @@ def audit_history(events, archives):
     audit = Audit()
     audit.replay_archives(archives)
     audit.replay_events(events)
-    return {
-        "version": audit.version,
-        "counts": audit.counts,
-        "checked_counts": audit.checked_counts,
-        "violation_counts": {promise: len(evidence) for promise, evidence in audit.violations.items()},
-        "examples": {promise: evidence[:3] for promise, evidence in audit.violations.items()},
-    }
+    return {"version": audit.version, **audit.create_report()}
 
 
 if __name__ == "__main__":

@@ -9,8 +9,11 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Round, decode_entry, encode_entry
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
+from fleetgrad.coordinator.rollout import create_rollout, may_device_act
+from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import OutcomeCode
-from tests.faults.audit.checker import audit_history
+from tests.faults.audit.checker import Audit, audit_history
+from tests.faults.audit.permissions import audit_permissions, compute_rollout_rank
 from tests.faults.model.schedule import _Schedule
 
 
@@ -82,3 +85,60 @@ def test_seeded_manifest_is_found(recording, promise, change_records):
     body = replace(entry.body, manifest=encode_manifest(change_records(decode_manifest(entry.body.manifest))))
     changed_log = [*log[: entry.index], encode_entry(replace(entry, body=body)), *log[entry.index + 1 :]]
     assert promise in audit_history(events, [changed_log])["violation_counts"]
+
+
+@pytest.mark.parametrize(
+    ("second_resume_round", "digest", "resume_plan", "expected"),
+    [
+        (None, b"a", None, []),
+        (20, b"a", None, ["lasting_pause"]),
+        (None, b"a", [0, b"", "", None], ["lasting_pause"]),
+        (None, b"b", None, ["rollback_restores"]),
+    ],
+)
+def test_seeded_second_rollback_is_found(second_resume_round, digest, resume_plan, expected):
+    audit, first_plan = Audit(), [0, b"", "", 0]
+    for kind, *fields in [
+        ["pause", "automatic", first_plan],
+        ["rollback", 0, [1, b"", b"a"]],
+        ["pause", "", first_plan],
+        ["pause", "automatic", [0, b"", "", second_resume_round]],
+        ["rollback", 0, [2, b"", digest]],
+        ["pause", "", resume_plan],
+    ]:
+        audit.replay_entry(kind, fields)
+    assert list(audit.violations) == expected
+
+
+def create_fetch_events(time, may_act):
+    return [["request", time, "device-1", time], ["reply", time + 1, "device-1", time, 0, [], None, may_act]]
+
+
+@pytest.mark.parametrize(
+    ("command", "exit_code", "later_events", "expected"),
+    [
+        ("rollout set 1", 0, create_fetch_events(29, True), []),
+        ("rollout set 1", 0, create_fetch_events(32, True), ["permission_leased"]),
+        ("rollout set 1", 0, create_fetch_events(10, False), ["permission_committed"]),
+        ("rollout set 0", 0, create_fetch_events(10, True), ["permission_committed"]),
+        ("rollout set 0", 1, create_fetch_events(10, True), []),
+        ("agents revoke device-1", 0, create_fetch_events(10, True), ["permission_committed"]),
+        (
+            "rollout set 0",
+            0,
+            [*create_fetch_events(10, False), ["permission", 12, "device-1", True]],
+            ["permission_leased"],
+        ),
+    ],
+)
+def test_seeded_permission_is_found(command, exit_code, later_events, expected):
+    events = [*create_fetch_events(0, True), ["permission", 1, "device-1", True], *later_events]
+    report = audit_permissions(events, [[5, 6, command.split(), exit_code]], b"")
+    assert list(report["violation_counts"]) == expected
+
+
+def test_rollout_rank_selects_the_devices_that_act():
+    rollout = create_rollout(0.5)
+    for name in map(str, range(50)):
+        may_act = may_device_act(rollout, compute_agent_id(name), {})
+        assert (compute_rollout_rank(rollout.key, name) < 0.5) == may_act
