@@ -92,6 +92,18 @@ def test_stop_outlasts_retries_and_a_restart(device, is_revoked, error_number):
     assert not may_act(device)
 
 
+def test_training_continues_through_a_full_disk_and_a_restart_on_its_outdated_state(device):
+    applied_counts = []
+    for error_number, restarts in [(0, False), (errno.ENOSPC, False), (errno.ENOSPC, True), (0, True)]:
+        device.store.error_number, previous_count = error_number, device.count_applied()
+        if restarts:
+            device.start_agent()
+        device.world.run_for(2 * HOUR)
+        applied_counts.append(device.count_applied() - previous_count)
+        assert may_act(device)
+    assert min(applied_counts) >= applied_counts[0] - 2 > 0, applied_counts  # a CONFLICT costs a slot
+
+
 def test_failing_listener_does_not_hide_a_stop(device):
     def fail_record(*arguments):
         raise OSError(errno.ENOSPC, "cannot write")
