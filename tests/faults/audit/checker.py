@@ -102,7 +102,7 @@ class Audit(Findings):
 
     def replay_entry(self, kind, fields):
         match kind, fields:
-            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config]):
+            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config, *_]):
                 self.config = config
             case "enrolment", [devices, *_]:
                 for name, *_ in devices:
