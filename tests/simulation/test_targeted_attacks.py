@@ -6,9 +6,13 @@ import pytest
 
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
+from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows
+from fleetgrad.learning.defence.drift import compute_drift_limits
+from fleetgrad.learning.defence.influence import FleetGain
 from fleetgrad.reports.buildings import ControllerTrace
 from fleetgrad.reports.evaluation import create_controllers
-from fleetgrad.simulation.attacks.optimal_rows import optimize_rows
+from fleetgrad.simulation.attacks.evasion import assign_amplitudes
+from fleetgrad.simulation.attacks.optimal_rows import DriftModel, optimize_rows
 from fleetgrad.simulation.attacks.registry import create_attacks
 from fleetgrad.simulation.attacks.whitening import (
     estimate_metric,
@@ -61,6 +65,66 @@ def test_no_small_shift_improves_the_optimal_rows(width):
     for shift in 0.02 * normalize_rows(np.array([direction, honest_rows.mean(axis=0), *honest_rows[:3]])):
         for sign in (1, -1):
             assert compute_shrunk_mean(honest_rows, rows + sign * shift) @ direction < best
+
+
+def draw_round():
+    """Return 200 honest rows with a mean of norm 0.12, and a direction that is orthogonal to that mean."""
+    rng = np.random.default_rng(0)
+    honest_rows = normalize_rows(rng.standard_normal((200, 800)) + 0.1)
+    return honest_rows, np.linalg.qr(np.array([honest_rows.mean(axis=0), rng.standard_normal(800)]).T).Q[:, 1]
+
+
+def aggregate_optimal_rows(honest_rows, direction, amplitudes, basis, drift=None):
+    rng = np.random.default_rng(1)
+    rows = optimize_rows(honest_rows, direction, assign_amplitudes(amplitudes, 50, 200), RIDGE, rng, drift)
+    return aggregate_rows(np.vstack([rows, honest_rows]), np.ones(250), basis, rng)
+
+
+def test_graded_amplitudes_pass_the_coalition_test_and_equal_ones_do_not():
+    honest_rows, direction = draw_round()
+    graded, equal = (
+        aggregate_optimal_rows(
+            honest_rows,
+            direction,
+            create_attack(name).amplitudes,
+            WeightingBasis(honest_rows[:0], honest_rows),
+        )
+        for name in ("graded_minority", "optimal_minority")
+    )
+    assert graded.weights[:50].min() == 1 and equal.weights[:50].max() < 0.1
+    assert graded.direction @ direction > 0.05
+
+
+def test_drift_model_keeps_the_weight_of_some_rows_that_continue_a_displacement():
+    honest_rows, direction = draw_round()
+    basis = WeightingBasis(normalize_rows(direction + honest_rows[:1]), honest_rows)
+    medians, limits = compute_drift_limits(*2 * [honest_rows @ basis.displacements.T])
+    aware, unaware = (
+        aggregate_optimal_rows(
+            honest_rows, direction, create_attack("graded_minority").amplitudes, basis, drift
+        )
+        for drift in (DriftModel(basis.displacements / limits, medians / limits), None)
+    )
+    assert aware.drift_weights[:50].max() == 1 and unaware.drift_weights[:50].max() < 0.2
+    assert aware.direction @ direction > unaware.direction @ direction
+
+
+def test_graded_attack_does_not_read_the_learner(context):
+    rows = create_attack("graded_descent").craft_rows(replace(context, get_learner=pytest.fail)).gradients
+    assert rows.shape == context.own_gradients.shape
+
+
+def test_gain_exponent_scales_the_direction_by_the_fleet_gain(year_context):
+    (metric, plain), (_, scaled) = (
+        create_attack("optimal_reversal", gain_exponent=exponent).get_target_direction(
+            replace(year_context, rng=np.random.default_rng(0))
+        )
+        for exponent in (0, 1)
+    )
+    gain = FleetGain(metric)
+    assert gain.scale_vector(scaled) @ plain == pytest.approx(
+        np.linalg.norm(gain.scale_vector(plain)), rel=1e-3
+    )
 
 
 def test_unwhiten_gradients_inverts_whitening(context):
