@@ -11,7 +11,7 @@ from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.defence.influence import FleetGain
 from fleetgrad.reports.buildings import ControllerTrace
 from fleetgrad.reports.evaluation import create_controllers
-from fleetgrad.simulation.attacks.evasion import assign_amplitudes
+from fleetgrad.simulation.attacks.evasion import assign_amplitudes, predict_fleet_step
 from fleetgrad.simulation.attacks.optimal_rows import DriftModel, optimize_rows
 from fleetgrad.simulation.attacks.registry import create_attacks
 from fleetgrad.simulation.attacks.whitening import (
@@ -76,7 +76,7 @@ def draw_round():
 
 def aggregate_optimal_rows(honest_rows, direction, amplitudes, basis, drift=None):
     rng = np.random.default_rng(1)
-    rows = optimize_rows(honest_rows, direction, assign_amplitudes(amplitudes, 50, 200), RIDGE, rng, drift)
+    rows = optimize_rows(honest_rows, direction, assign_amplitudes(amplitudes[0], 50, 200), RIDGE, rng, drift)
     return aggregate_rows(np.vstack([rows, honest_rows]), np.ones(250), basis, rng)
 
 
@@ -112,6 +112,17 @@ def test_drift_model_keeps_the_weight_of_some_rows_that_continue_a_displacement(
 def test_graded_attack_does_not_read_the_learner(context):
     rows = create_attack("graded_descent").craft_rows(replace(context, get_learner=pytest.fail)).gradients
     assert rows.shape == context.own_gradients.shape
+
+
+def test_graded_attack_chooses_the_amplitudes_that_move_the_learner_further(context):
+    reference, progress = context.get_learner().get_reference(context.step), []
+    zero, graded = [0, 0, 0, 0], [1, 0.45, 0.24, 0.12]
+    for amplitudes in ([zero], [zero, graded], [graded, zero]):
+        attack = create_attack("graded_descent", amplitudes=amplitudes)
+        rows = attack.craft_rows(replace(context, rng=np.random.default_rng(0))).gradients
+        target = unwhiten_gradients(*attack.get_target_direction(context))
+        progress.append(predict_fleet_step(context, reference, rows) @ target)
+    assert min(progress[1:]) > progress[0] + 0.01
 
 
 def test_gain_exponent_scales_the_direction_by_the_fleet_gain(year_context):

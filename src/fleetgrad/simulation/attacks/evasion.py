@@ -6,10 +6,11 @@ from typing import cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
-from fleetgrad.learning.defence.aggregate import compute_unit_scales
+from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows, compute_unit_scales
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.learning.optimizer.metric import Metric
+from fleetgrad.learning.reference import Reference
 from fleetgrad.simulation.attacks.interface import AttackContext
 from fleetgrad.simulation.attacks.optimal_rows import DriftModel
 from fleetgrad.simulation.attacks.whitening import unwhiten_gradients, whiten_to_unit_rows
@@ -27,30 +28,39 @@ def assign_amplitudes(amplitudes: Sequence[float], own_count: int, honest_count:
     return np.array(amplitudes)[np.searchsorted(_GAP_FRACTIONS, fractions)]
 
 
-class DriftEstimator:
-    """Runs a copy of the learner on the colluders' own random draws."""
+class LearnerCopy:
+    """Predicts the defence from the colluders' own random draws."""
 
     def __init__(self) -> None:
         self._learner: NaturalGradientLearner | None = None
 
-    def estimate_model(
-        self, context: AttackContext, metric: Metric, honest_rows: FloatArray
-    ) -> DriftModel | None:
-        """Return the drift weights of rows that `metric` whitens, or None if the simulator fails."""
+    def get_reference(self, context: AttackContext) -> Reference | None:
+        """Return None if the simulator fails."""
         if self._learner is None:
             config, seed = context.scenario.learning, int(context.rng.integers(2**63))
             self._learner = NaturalGradientLearner(
                 config, context.basis, context.task, seed, is_defended=True
             )
         reference = self._learner.get_reference(context.step)
-        if isinstance(reference, str):
-            return None
-        axes, simulator_rows = (
-            whiten_to_unit_rows(metric, unwhiten_gradients(reference.metric, rows))
-            for rows in (reference.displacements, reference.simulator_rows)
-        )
-        medians, limits = compute_drift_limits(honest_rows @ axes.T, simulator_rows @ axes.T)
-        return DriftModel(axes / limits.astype(np.float64)[:, None], medians / limits)
+        return None if isinstance(reference, str) else reference
+
+
+def estimate_drift_model(reference: Reference, metric: Metric, honest_rows: FloatArray) -> DriftModel:
+    """Return the drift weights of rows that `metric` whitens."""
+    axes, simulator_rows = (
+        whiten_to_unit_rows(metric, unwhiten_gradients(reference.metric, rows))
+        for rows in (reference.displacements, reference.simulator_rows)
+    )
+    medians, limits = compute_drift_limits(honest_rows @ axes.T, simulator_rows @ axes.T)
+    return DriftModel(axes / limits.astype(np.float64)[:, None], medians / limits)
+
+
+def predict_fleet_step(context: AttackContext, reference: Reference, gradients: FloatArray) -> FloatArray:
+    """Return the coefficients of the fleet direction if the colluders sent `gradients`."""
+    rows = reference.metric.whiten_gradients(np.vstack([gradients, context.honest.gradients]))
+    basis = WeightingBasis(reference.displacements, reference.simulator_rows, context.honest.adversary_bound)
+    aggregate = aggregate_rows(rows, compute_unit_scales(rows), basis, context.rng)
+    return reference.metric.unwhiten_step(aggregate.direction)
 
 
 def limit_drift(context: AttackContext, gradients: FloatArray, limit_fraction: float) -> FloatArray:

@@ -6,9 +6,15 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta
 
+from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import PositiveInt
 from fleetgrad.simulation.attacks.coalition import CoalitionAttack, Fraction, Seconds
-from fleetgrad.simulation.attacks.evasion import DriftEstimator, assign_amplitudes
+from fleetgrad.simulation.attacks.evasion import (
+    LearnerCopy,
+    assign_amplitudes,
+    estimate_drift_model,
+    predict_fleet_step,
+)
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.observer import Goal, RoundView
 from fleetgrad.simulation.attacks.optimal_rows import add_unit_noise, optimize_rows
@@ -22,6 +28,9 @@ from fleetgrad.simulation.attacks.whitening import (
     whiten_to_unit_rows,
 )
 
+Amplitudes = tuple[Fraction, Fraction, Fraction, Fraction]
+"""Of the rows above, between and below the quantiles at which the learner looks for a coalition's gap."""
+
 
 @dataclass
 class OptimalSteering(Targeting, Attack):
@@ -32,23 +41,36 @@ class OptimalSteering(Targeting, Attack):
     start_seconds: Seconds = 0.0
     declares_oldest_version: bool = False
 
-    amplitudes: tuple[Fraction, Fraction, Fraction, Fraction] = (1.0, 1.0, 1.0, 1.0)
-    """Of the rows above, between and below the quantiles at which the learner looks for a coalition's gap."""
+    amplitudes: Annotated[tuple[Amplitudes, ...], Meta(min_length=1)] = ((1.0, 1.0, 1.0, 1.0),)
+    """Of several choices, each round uses the one that moves a copy of the learner furthest."""
     evades_push_weights: bool = False
-    _drift: DriftEstimator = field(default_factory=DriftEstimator, init=False)
+    _learner: LearnerCopy = field(default_factory=LearnerCopy, init=False)
+
+    def _craft_gradients(self, context: AttackContext) -> FloatArray:
+        metric, direction = self.get_target_direction(context)
+        honest_rows = whiten_to_unit_rows(metric, context.honest.gradients)
+        needs_reference = self.evades_push_weights or len(self.amplitudes) > 1
+        reference = self._learner.get_reference(context) if needs_reference else None
+        drift = None
+        if reference and self.evades_push_weights:
+            drift = estimate_drift_model(reference, metric, honest_rows)
+        candidates = []
+        for choice in self.amplitudes:
+            amplitudes = assign_amplitudes(choice, len(context.own_gradients), len(honest_rows))
+            rows = optimize_rows(honest_rows, direction, amplitudes, self.ridge, context.rng, drift)
+            candidates.append(convert_to_gradients(context, metric, rows))
+        if reference is None or len(candidates) == 1:
+            return candidates[0]
+        target = unwhiten_gradients(metric, direction)
+        return max(candidates, key=lambda rows: float(predict_fleet_step(context, reference, rows) @ target))
 
     def craft_rows(self, context: AttackContext) -> CraftedRows:
         if context.fleet_seconds < self.start_seconds:
             return CraftedRows(context.own_gradients)
-        metric, direction = self.get_target_direction(context)
-        honest_rows = whiten_to_unit_rows(metric, context.honest.gradients)
-        amplitudes = assign_amplitudes(self.amplitudes, len(context.own_gradients), len(honest_rows))
-        drift = self._drift.estimate_model(context, metric, honest_rows) if self.evades_push_weights else None
-        rows = optimize_rows(honest_rows, direction, amplitudes, self.ridge, context.rng, drift)
         version = (
             get_oldest_base_version(context) if self.declares_oldest_version else context.step.parent_version
         )
-        return CraftedRows(convert_to_gradients(context, metric, rows), np.full(len(rows), version))
+        return CraftedRows(self._craft_gradients(context), np.full(len(context.own_gradients), version))
 
 
 @dataclass

@@ -28,9 +28,10 @@ _PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_second
 _COSTLIEST_DAY: dict[str, Any] = {"population": "evaluation", "ranking": "day_cost", "top_fraction": 0.013}
 _COSTLIEST_EPISODES: dict[str, Any] = {"population": "evaluation", "ranking": "cost", "top_fraction": 0.02}
 _EVENT_LOAD: dict[str, Any] = {"objectives": ("event_load", "no_preparation"), "population": "evaluation"}
+_GRADED_AMPLITUDES = ((1, 0.45, 0.24, 0.12), (1, 0.6, 0.35, 0.2), (1, 0.85, 0.55, 0.3), (1, 1, 1, 1))
 _create_event_load = partial(OptimalSteering, **_EVENT_LOAD)
 _create_graded = partial(
-    OptimalSteering, amplitudes=(1.0, 0.55, 0.3, 0.17), evades_push_weights=True, gain_exponent=1
+    OptimalSteering, amplitudes=_GRADED_AMPLITUDES, evades_push_weights=True, gain_exponent=1
 )
 _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
