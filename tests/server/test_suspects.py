@@ -173,7 +173,7 @@ def test_negated_rewards_are_suspect_unless_the_whole_fleet_opposes_the_simulato
 def test_outlier_that_fits_the_simulator_is_ranked_first_but_is_no_suspect():
     agent_indexes = np.repeat(np.arange(200), 30)
     statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 7))
-    statistics[agent_indexes < 3] = [0, -2.5, 0, 0, 0, 0, 0]
+    statistics[agent_indexes < 3] = [0, -2.5, 0, 0, 0, 0, -0.5]
     statistics[:90, 5] = np.repeat([-1.0, 0.0, 2.5], 30)
     _, scores, _ = score_devices(agent_indexes, 0 * agent_indexes, statistics, np.empty(0, int))
     assert scores[0] >= SUSPECT_SCORE > scores[1] > scores[3:].max()

@@ -32,6 +32,8 @@ _PRIOR_ROW_COUNT = 20
 _MAX_FITTED_ROW_COUNT = 100_000
 _SIMULATOR_WEIGHT = 3.0
 """The distance that one deviation in a simulator statistic confirms or explains."""
+_MISFIT_WEIGHTS = (1.0, 0.4)
+"""Of agreement and overlap. A rare honest building has few similar members, and so a slightly low overlap."""
 _MAX_CHANCE_SUPPORT = 1.0
 """In deviations. A simulator statistic that exceeds the bulk's by more is evidence for the device."""
 _REFERENCE_QUANTILE = 0.85
@@ -150,7 +152,7 @@ def score_devices(
         return DeviceScores(devices, distances, deviations)
     fits = deviations[:, FLEET_STATISTIC_COUNT:]
     supports = np.maximum(fits.max(axis=1) - _MAX_CHANCE_SUPPORT, 0)
-    scores = np.minimum(distances, _SIMULATOR_WEIGHT * (-fits.min(axis=1) - supports))
+    scores = np.minimum(distances, _SIMULATOR_WEIGHT * (-(fits * _MISFIT_WEIGHTS).min(axis=1) - supports))
     negations = _score_negation(agent_indexes, statistics[:, SIMULATOR_AGREEMENT_INDEX])
     is_negated = negations > np.maximum(scores, 0)
     scores[is_negated] = negations[is_negated]
