@@ -1,0 +1,26 @@
+# The time of `make test`
+
+**Problem.** It took over 11 minutes on two cores, against a goal of 10. No test took more than 4% of that, so a sampling profile of the whole
+suite and its child processes was used to find what tests share.
+
+| Cost | Share | Change |
+|---|---|---|
+| Imports in child processes | 12% | Fewer garbage collections during imports, and none over imported modules at exit: a learner's start and stop fell from 1.1 to 0.8 CPU seconds |
+| Fitting version 0 | 9% | The test process reuses a fit whose inputs are equal |
+| Tuning the baseline schedule | 5% | The same |
+| A new browser for each dashboard test | 5% of the elapsed time | One browser, with a new page for each test |
+
+Every run was bound to two cores of a shared 32-core machine, whose load changes even the CPU time. The changes were not timed one by one.
+
+| State | Tests | Elapsed | CPU seconds | Load average |
+|---|---|---|---|---|
+| Before | 1,840 | 11:20 | 1,197 | 21 |
+| Reused fits, and higher malloc and collector thresholds | 1,925 | 10:22 | 1,080 | 19 |
+| Faster starts, and one browser | 1,936 | 7:43 | 796 | 23 |
+| The same with the learner of release 0.6.0, twice | 2,008 | 10:03, 10:09 | 1,001, 1,053 | 38, 34 |
+
+The wrong guess was that the order of the files left one worker idle at the end: that was under half a minute. The first faster start
+disabled the collector until `run_process`, which the archiver never calls, so the start now only raises the threshold.
+
+**Left.** Before these changes, a cluster took 16 CPU seconds to start, and 0.75 of a core while idle. The slowest tests are the two of the
+attack matrix, at 65 s together.
