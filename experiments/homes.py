@@ -171,9 +171,9 @@ def run_season(arguments, task, basis, policy, season):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("weights", type=Path)
-    parser.add_argument("--home-count", type=int, default=100)
+    parser.add_argument("--home-count", type=int, default=48)
     parser.add_argument("--first-member", type=int, default=0)
-    parser.add_argument("--day-count", type=int, default=35)
+    parser.add_argument("--day-count", type=int, default=28)
     arguments = parser.parse_args()
     scenario = load_scenario(
         Path("scenarios/homes.toml"), [f"policy.initial_weights={arguments.weights.resolve()}"]

@@ -9,6 +9,7 @@ import pytest
 from experiments.homes import ControlledHomes
 from fleetgrad.agent.building import BuildingController, Nameplate, Readings
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_inputs import convert_plan
 from fleetgrad.estimation.day_records import DayRecord
@@ -17,9 +18,10 @@ from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 from tests.agent import test_controller_inputs as inputs
-from tests.agent.test_controller_inputs import CONFIG, create_plan
+from tests.agent.test_controller_inputs import create_plan
 from tests.envs.test_homes import TASK
 
+CONFIG = PolicyConfig(hidden_sizes=(16,), block_count=1)  # a smaller network imitates the schedule badly
 BASIS = create_basis(CONFIG, TASK)
 NAMEPLATE = Nameplate(24, 1, 150, 8, 0.3, 10, 8, 10)
 FURNACE = {"heating_capacity": None, "backup_capacity": None, "furnace_capacity": 15, "fuel_price": 0.06}

@@ -86,7 +86,12 @@ class SetpointRules:
             return setpoints
         if not previous_setpoint >= OVERRIDE_RANGE[0]:  # the hour before is unknown, or had no heating
             previous_setpoint = self._preferred - COMFORT_HALF_WIDTH * (setpoints.origin != "fallback")
-        values = np.array([[setpoints.heating], [previous_setpoint], [indoor_temperature]])
+        max_ramp_setpoint = (
+            math.inf if setpoints.origin == "fallback" else self._preferred - COMFORT_HALF_WIDTH
+        )
+        values = np.array(
+            [[setpoints.heating], [previous_setpoint], [indoor_temperature], [max_ramp_setpoint]]
+        )
         return setpoints._replace(
             heating=max(limit_recovery(self._nameplate, *values).item(), self._min_setpoint)
         )

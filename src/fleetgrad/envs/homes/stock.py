@@ -17,14 +17,16 @@ from fleetgrad.estimation.building_model.population import (
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 _HOME_RANGES: Ranges = {
+    "interior_capacitance": (6, 45),
     "envelope_capacitance": (20, 160),
     "envelope_conductance": (0.3, 3),
-    "solar_aperture": (0.006, 0.06),
+    "ventilation_conductance": (0.3, 2),
+    "solar_aperture": (0.006, 0.05),
     "occupied_gain": (2, 12),
-    "sizing_factor": (0.85, 2),
-    "heating_capacity_ratio": (0.85, 1.7),
+    "sizing_factor": (0.85, 1.7),
+    "heating_capacity_ratio": (0.75, 1.25),
     "preferred_temperature": (20, 25),  # °C
-    "backup_temperature_difference": (20, 70),  # K that the second stage can maintain alone
+    "backup_temperature_difference": (20, 45),  # K that the second stage can maintain alone
     "heat_pump_probability": (0.4, 0.8),
     "furnace_probability": (0.2, 0.4),
     "resistance_probability": (0.8, 0.9),  # of a home without a furnace

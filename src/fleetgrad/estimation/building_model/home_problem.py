@@ -1,5 +1,8 @@
 """The control problem of homes: staged equipment, fuel, temperature swings and a limit on recovery."""
 
+import copy
+from functools import cached_property
+
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
@@ -8,6 +11,7 @@ from fleetgrad.estimation.building_model.home_thermal import HomeModel, create_m
 from fleetgrad.estimation.building_model.population import BuildingParameters, Nameplate
 from fleetgrad.estimation.building_model.problem import (
     COMFORT_HALF_WIDTH,
+    SETPOINT_RANGE,
     ControlProblem,
     RewardWeights,
     Transition,
@@ -21,16 +25,22 @@ _MIN_RECOVERY_RATE = 0.3  # K per hour
 
 
 def limit_recovery(
-    nameplate: Nameplate, setpoints: FloatArray, previous_setpoints: FloatArray, temperatures: FloatArray
+    nameplate: Nameplate,
+    setpoints: FloatArray,
+    previous_setpoints: FloatArray,
+    temperatures: FloatArray,
+    max_ramp_setpoints: FloatArray,
 ) -> FloatArray:
     """Return heating `setpoints` that rise slowly enough for the heat pump, without its resistance heater.
 
-    A setpoint stays within the droop of the indoor temperature, or else rises at `_MIN_RECOVERY_RATE`.
+    A setpoint stays within the droop of the indoor temperature, or else rises at `_MIN_RECOVERY_RATE` up to
+    `max_ramp_setpoints`. For a policy, that is the comfort band's edge, so only the heat pump pre-heats.
     """
     assert nameplate.backup_droop is not None
-    limits = np.fmax(
-        temperatures + _RECOVERY_DROOP_SHARE * nameplate.backup_droop, previous_setpoints + _MIN_RECOVERY_RATE
+    ramp = np.maximum(
+        previous_setpoints, np.minimum(previous_setpoints + _MIN_RECOVERY_RATE, max_ramp_setpoints)
     )
+    limits = np.fmax(temperatures + _RECOVERY_DROOP_SHARE * nameplate.backup_droop, ramp)
     return np.where(nameplate.has_staged_backup, np.fmin(setpoints, limits), setpoints)
 
 
@@ -38,6 +48,8 @@ class HomeProblem(ControlProblem):
     """The last row of the state is the heating setpoint of the hour before."""
 
     model: HomeModel
+    _cycling_margin = 0.04
+    """A back-up that cycles exceeds its modelled hourly power by about this share of its capacity."""
 
     def __init__(
         self, buildings: BuildingParameters, days: Days, initial_state: FloatArray, reward: RewardWeights
@@ -46,7 +58,7 @@ class HomeProblem(ControlProblem):
         assert nameplate.fuel_price is not None and nameplate.furnace_capacity is not None
         assert days.is_heating is not None
         self._is_heating, has_furnace = days.is_heating, nameplate.furnace_capacity > 0
-        lower_edge = nameplate.preferred_temperature - COMFORT_HALF_WIDTH
+        self._max_ramp_setpoints = lower_edge = nameplate.preferred_temperature - COMFORT_HALF_WIDTH
         super().__init__(buildings, days, np.vstack([initial_state, lower_edge]), reward)
         self._fuel_prices = nameplate.fuel_price * has_furnace
         self._can_cool, self._can_heat = nameplate.cooling_capacity > 0, self.model.heater.total_limit[0] > 0
@@ -58,12 +70,19 @@ class HomeProblem(ControlProblem):
     def _create_model(self) -> ThermalModel:
         return create_model(self.buildings, self.days)
 
+    @cached_property
+    def peak_charge(self) -> tuple[FloatArray, FloatArray]:
+        (thresholds, prices), nameplate = super().peak_charge, self.buildings.nameplate
+        assert nameplate.backup_capacity is not None
+        margins = self._cycling_margin * nameplate.backup_capacity * nameplate.has_staged_backup
+        return thresholds - margins * self._is_heating, prices
+
     def choose_setpoints(self, state: FloatArray, actions: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the controller's (cooling, heating) setpoints."""
         nameplate = self.buildings.nameplate
         cooling, heating = compute_setpoints(nameplate.preferred_temperature, self._is_heating, actions)
         assert heating is not None
-        return cooling, limit_recovery(nameplate, heating, state[-1], state[0])
+        return cooling, limit_recovery(nameplate, heating, state[-1], state[0], self._max_ramp_setpoints)
 
     def compute_excess(self, temperatures: FloatArray) -> FloatArray:
         """Return the K beyond the comfort band. A side for which the home has no equipment does not count."""
@@ -147,8 +166,11 @@ class HomeProblem(ControlProblem):
         np.add(model.transition[0] * gradients[0], model.transition[1] * gradients[1], out=gradients)
         preferred = self.buildings.nameplate.preferred_temperature
         is_limited = heating_setpoints != compute_setpoints(preferred, self._is_heating, actions)[1]
-        is_ramp = is_limited & (heating_setpoints == state[-1] + _MIN_RECOVERY_RATE)
-        gradients[0] += setpoint_gradients * (is_limited & ~is_ramp) - start_gradients
+        is_ramp = is_limited & (
+            (heating_setpoints == state[-1] + _MIN_RECOVERY_RATE) | (heating_setpoints == state[-1])
+        )
+        follows_room = is_limited & ~is_ramp & (heating_setpoints != self._max_ramp_setpoints)
+        gradients[0] += setpoint_gradients * follows_room - start_gradients
         carried_gradients[2] = setpoint_gradients * is_ramp
         cooling_slopes, heating_slopes = (
             compute_setpoint_slopes(self._is_heating, actions, np.array(sign)) for sign in (1.0, -1.0)
@@ -159,10 +181,15 @@ class HomeProblem(ControlProblem):
         return action_gradients
 
     def run_schedule(self, actions: FloatArray) -> list[Transition]:
-        transitions = [self.advance_hour(0, self.initial_state, actions[0])]
+        """A thermostat ramps up to its setpoint even if that lies inside the comfort band."""
+        problem, preferred = copy.copy(self), self.buildings.nameplate.preferred_temperature
+        problem._max_ramp_setpoints = np.maximum(
+            self._max_ramp_setpoints, preferred - SETPOINT_RANGE * actions.max(axis=0)
+        )
+        transitions = [problem.advance_hour(0, self.initial_state, actions[0])]
         for hour, hour_actions in enumerate(actions[1:], 1):
             previous = transitions[-1]
-            transitions.append(self.advance_hour(hour, previous.state, hour_actions, previous.discomfort))
+            transitions.append(problem.advance_hour(hour, previous.state, hour_actions, previous.discomfort))
         return transitions
 
 
