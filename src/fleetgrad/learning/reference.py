@@ -1,5 +1,7 @@
 """Everything that a step needs to know about its reference policy, the parent, before gradients arrive."""
 
+from itertools import product
+
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
@@ -14,6 +16,7 @@ from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_
 from fleetgrad.learning.optimizer.trusted_step import TrustedStep
 from fleetgrad.learning.simulator import GradientCall, MemberBatch, Simulator
 from fleetgrad.learning.states import States
+from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.quantizer import get_relative_noise
 
 _COMPARED_STATE_COUNT = 512
@@ -49,33 +52,37 @@ class Reference:
 
         observations = simulator.sample_observations(self.parameters, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
-        self.metric = create_metric(states.compute_fisher(), config.damping, get_relative_noise(spec))
         self.states = states.select_first(_COMPARED_STATE_COUNT)
-        self.displacements = self.metric.whiten_gradients(
-            compute_displacements(
-                simulator, context, state.first_version, self.states, self._episode_seed, rng
-            )
+        displacements = compute_displacements(
+            simulator, context, state.first_version, self.states, self._episode_seed, rng
         )
-
         gradients = self._estimate_gradients(self.parameters, self._batches)
-        if (
-            config.corrective_steps and version > state.first_version
-        ):  # most agents may have used this version
-            previous_parameters = self.get_parameters(version - 1)
-            simulator.prefetch_results(
-                self._list_gradient_calls(previous_parameters, self._batches[:_CORRECTIVE_BATCH_COUNT])
-            )
-        self.simulator_rows, norms = self._convert_to_rows(gradients), compute_row_norms(gradients)
+        norms = compute_row_norms(gradients)
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
         self.norm_bound = compute_norm_bound(
             second_moment, norms if simulator.is_trusted else norms[:0], config.false_rejection_probability
         )
-        self.trusted_step = TrustedStep(self.simulator_rows, self.metric) if simulator.is_trusted else None
-        self.check = check_version(state, version, self._compute_check_returns(state, rng))
 
-    def _compute_check_returns(self, state: OptimizerState, rng: np.random.Generator) -> FloatArray:
-        """Return the argument of `check_version`. Only new episodes give a valid confidence bound."""
+        check_policies, check_seeds = self._plan_check(state, rng)
+        check_calls = list(product(check_policies, check_seeds))
+        # If most agents used the previous version, the corrective steps need its gradients too.
+        previous_parameters = self.get_parameters(max(version - 1, state.first_version))
+        simulator.prefetch_results(
+            self._list_gradient_calls(previous_parameters, self._batches[:_CORRECTIVE_BATCH_COUNT]),
+            check_calls,
+        )
+        self.metric = create_metric(states.compute_fisher(), config.damping, get_relative_noise(spec))
+        self.displacements = self.metric.whiten_gradients(displacements)
+        self.simulator_rows = self._convert_to_rows(gradients)
+        self.trusted_step = TrustedStep(self.simulator_rows, self.metric) if simulator.is_trusted else None
+        returns = [simulator.get_episodes(*call).returns for call in check_calls]
+        self.check = check_version(state, version, np.reshape(returns, (len(check_policies), -1)))
+
+    def _plan_check(
+        self, state: OptimizerState, rng: np.random.Generator
+    ) -> tuple[list[Coefficients], list[int]]:
+        """Return the policies and seeds for `check_version`. Only new episodes give a valid bound."""
         versions = (self.context.parent_version, state.first_version, state.trusted_version)
         policies = parent, _, trusted = list(map(self.context.history.get_coefficients, versions))
         if self._simulator.is_trusted:
@@ -83,10 +90,7 @@ class Reference:
         else:
             seeds = [self._episode_seed]
             policies.append(trusted.add_deltas(trusted.compute_deltas_from(parent)))
-        calls = [(policy, seed) for policy in policies for seed in seeds]
-        self._simulator.prefetch_results([], calls)
-        returns = [self._simulator.get_episodes(*call).returns for call in calls]
-        return np.reshape(returns, (len(policies), -1))
+        return policies, seeds
 
     def get_parameters(self, version: int) -> FloatArray:
         return self._simulator.get_parameters(self.context.history.get_coefficients(version))
