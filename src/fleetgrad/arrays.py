@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
@@ -17,6 +18,8 @@ MAX_SERIAL_ROW_COUNT = 4096
 _CHUNK_ROW_COUNT = 512
 """The temporaries of a chunk stay in the cache, and the allocator reuses them without page faults."""
 _MAX_THREAD_COUNT = 8
+_MAX_TASK_COUNT = 32
+"""Wide rows have many chunks, and each task costs a handover of the GIL."""
 _TYPICAL_WIDTH = 1024
 
 
@@ -33,7 +36,9 @@ def process_row_chunks(
     chunk_row_count = max(_CHUNK_ROW_COUNT // width_ratio, 1)
     chunks = [slice(start, start + chunk_row_count) for start in range(0, row_count, chunk_row_count)]
     with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "rows") as executor:
-        return list(executor.map(process_chunk, chunks))
+        group_size = -(-len(chunks) // _MAX_TASK_COUNT)
+        groups = [chunks[start : start + group_size] for start in range(0, len(chunks), group_size)]
+        return list(chain(*executor.map(lambda group: list(map(process_chunk, group)), groups)))
 
 
 def compute_rows(compute_chunk: Callable[[slice], FloatArray], row_count: int, width: int) -> FloatArray:

@@ -52,7 +52,8 @@ def aggregate_rows(
     if len(indexes) == 0:
         return Aggregate(scales @ rows, scales @ rows, coalition_weights, drift_weights)
     sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
-    center, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
+    deviations = np.empty((len(sample), rows.shape[1]), rows.dtype)
+    center, covariance = _estimate_covariance(rows, scales, sample, coalition_weights, deviations)
     if weighting_basis is not None:
         projections = rows @ weighting_basis.displacements.T * scales[:, None]
         drift_weights[indexes] = compute_drift_weights(
@@ -71,18 +72,16 @@ def aggregate_rows(
             )
             coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
         if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
-            del covariance  # it holds a copy of the sample
-            _, covariance = _estimate_covariance(rows, scales, sample, coalition_weights)
+            _, covariance = _estimate_covariance(rows, scales, sample, coalition_weights, deviations)
     weights = coalition_weights * drift_weights
     mean = (weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows
     return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, drift_weights)
 
 
 def _estimate_covariance(
-    rows: FloatArray, scales: FloatArray, sample: IntArray, weights: FloatArray
+    rows: FloatArray, scales: FloatArray, sample: IntArray, weights: FloatArray, deviations: FloatArray
 ) -> tuple[FloatArray, Covariance]:
-    """Return the weighted mean of the sampled rows, and the covariance of their weighted deviations."""
-    deviations = np.empty((len(sample), rows.shape[1]), rows.dtype)
+    """Return the sampled rows' weighted mean and covariance, which overwrites and keeps `deviations`."""
 
     def scale_chunk(chunk: slice) -> None:
         np.multiply(rows[sample[chunk]], scales[sample[chunk], None], out=deviations[chunk])
@@ -106,4 +105,6 @@ def _compute_support(rows: FloatArray, scales: FloatArray, is_member: BoolArray)
 
 def compute_unit_scales(rows: FloatArray) -> FloatArray:
     """Return the factors that give `rows` a norm of one. Short rows would otherwise pass every test."""
-    return 1 / np.maximum(compute_row_norms(rows), np.float32(1e-20))
+    chunks = process_row_chunks(lambda chunk: compute_row_norms(rows[chunk]), *rows.shape)
+    norms: FloatArray = np.concatenate(chunks)
+    return 1 / np.maximum(norms, np.float32(1e-20))
