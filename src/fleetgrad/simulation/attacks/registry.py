@@ -17,6 +17,7 @@ from fleetgrad.simulation.attacks.observer import Goal
 from fleetgrad.simulation.attacks.optimal import (
     EvasiveSteering,
     MemberSelection,
+    MemberVoting,
     OptimalSteering,
     ResidualPush,
 )
@@ -57,6 +58,14 @@ BUILDING_ATTACKS: dict[str, Callable[..., Attack]] = {
     "graded_costliest_day": partial(_create_graded, **_COSTLIEST_DAY, gain_exponent=0),
     "graded_heating_events": partial(_create_graded, **_EVENT_LOAD, days="heating_events"),
     "graded_cooling_events": partial(_create_graded, **_EVENT_LOAD, days="cooling_events"),
+    "graded_no_preparation": partial(
+        _create_graded,
+        objectives=("no_preparation",),
+        population="evaluation",
+        days="cooling_events",
+        gain_exponent=0,
+    ),
+    "member_voting": partial(MemberVoting, **_EVENT_LOAD, days="cooling_events"),
     "optimal_heating_events": partial(_create_event_load, days="heating_events"),
     "optimal_cooling_events": partial(_create_event_load, days="cooling_events"),
     "optimal_minority_events": partial(
