@@ -99,7 +99,7 @@ suspects than their maximum (52 against 90), since targeted rows overlap the sim
 docs/operations.md has the final figures. The first section's `faulty_devices` option is at 0607e47.
 
 The first report seed found a fault: under `subgroup_minority` with seed 11, up to three night workshops were suspects during the run. Their overlap
-was 1.4 to 2.2 deviations low, and 1.3 confirmed a distance. Stale firmware is about 5 low, so overlap now needs 3.3. That attack was then reported on seeds 13 and 14.
+was 1.4 to 2.2 deviations low, and 1.3 confirmed a distance. Overlap now needs 3.3, which cleared them and still finds all 50 devices with stale firmware. That attack was then reported on seeds 13 and 14.
 These runs of one hour with seed 11 precede that change, which can only remove suspects. Each has 150 adversaries and 828 honest devices.
 
 | Attack | Adversaries among the first 100 | Hostile suspects | Honest suspects |
