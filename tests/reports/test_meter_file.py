@@ -167,6 +167,12 @@ def test_implausible_readings_become_missing(read_text, replaced_wh, is_plausibl
     assert np.isnan(readings.energy_kwh).sum() == len(readings.implausible_kwh.get(0, ())) == expected_count
 
 
+@pytest.mark.parametrize("running_wh", [3000, 80_000])
+def test_idle_days_of_an_air_conditioner_are_measurements(read_text, running_wh):
+    expected_wh = [0] * 14 + [running_wh] * 4 + [0] * 44 + [running_wh] * 4 + [0] * 6
+    assert 1000 * read_text(format_series(expected_wh)).energy_kwh[0] == pytest.approx(expected_wh)
+
+
 def test_register_that_restarts_is_refused(read_text):
     with pytest.raises(InputError, match="meter='a' almost only rise"):
         read_text(format_series([*range(0, 24_000, 1000)] * 2))

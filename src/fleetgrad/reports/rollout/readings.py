@@ -14,6 +14,8 @@ _MAX_PEAK_TO_MEDIAN_RATIO = 50
 _MIN_SERIES_LENGTH = 20
 """This many readings show what kind of series a meter has."""
 _MIN_REGISTER_KW = 10
+_MIN_IDLE_FRACTION = 0.05
+"""A meter that reads 0 this often on other days, such as an air conditioner's own, may be idle for days."""
 
 
 @dataclass(frozen=True)
@@ -58,7 +60,7 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     """Remove error codes and the zeros of meters that sent nothing. Overwrites `readings.energy_kwh`.
 
     A reading above a house's limit is implausible if it is far above the meter's median, or constant for a
-    day. Zero is implausible if it lasts a day. The rules do not depend on a meter's arm.
+    day. Zero is implausible if it lasts a day and is otherwise rare. No rule depends on a meter's arm.
     """
     _refuse_other_series(readings)
     energies, implausible_kwh = readings.energy_kwh, {}
@@ -67,8 +69,12 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     for meter_index in np.flatnonzero(is_suspect.any(axis=1)).tolist():
         indexes = np.flatnonzero(~np.isnan(energies[meter_index]))
         magnitudes = np.abs(energies[meter_index, indexes])
-        is_abnormal = magnitudes > _MAX_PEAK_TO_MEDIAN_RATIO * np.median(magnitudes)
-        is_abnormal |= _find_long_runs(magnitudes, round(DAY_SECONDS / readings.interval_seconds))
+        is_abnormal = _find_long_runs(magnitudes, round(DAY_SECONDS / readings.interval_seconds))
+        is_zero = magnitudes == 0
+        if (is_zero & ~is_abnormal).sum() > _MIN_IDLE_FRACTION * (~is_abnormal).sum():
+            is_abnormal &= ~is_zero
+        if not is_zero.all():
+            is_abnormal |= magnitudes > _MAX_PEAK_TO_MEDIAN_RATIO * np.median(magnitudes[~is_zero])
         if len(indexes := indexes[is_abnormal & is_suspect[meter_index, indexes]]):
             implausible_kwh[meter_index] = energies[meter_index, indexes]
             energies[meter_index, indexes] = np.nan
