@@ -36,7 +36,7 @@ def draw_batches(simulator, rng):
 
 
 class RegretReference(Reference):
-    """Adds the rows of members that earlier versions served better, and retains the quarter that lost most."""
+    """Adds the rows of members that earlier versions served better, and retains the worst quarter."""
 
     average_regrets = np.zeros(0)
 

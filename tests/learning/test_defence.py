@@ -144,6 +144,8 @@ def test_adversaries_add_no_more_to_the_direction_than_the_theorem_allows(attack
             2 * weights.sum()
         )
         assert np.linalg.norm(error) <= bound
+        center = np.average(rows[50:], axis=0, weights=weights[50:]) / 2
+        assert np.linalg.norm(aggregate.direction - center) <= np.hypot(np.linalg.norm(center), bound)
 
 
 def test_optimal_attack_nearly_attains_the_bound_without_weights():

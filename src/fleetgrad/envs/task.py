@@ -34,7 +34,10 @@ class DescribedTask(Protocol):
 
 
 class Task(EpisodeSource, Protocol):
-    """A family of control problems. Each member is one controller's own environment."""
+    """A family of control problems. Each member is one controller's own environment.
+
+    A task whose "simulator" population covers the fleet says so with `simulator_ranges`: see `envs.ranges`.
+    """
 
     @property
     def observation_names(self) -> tuple[str, ...]: ...

@@ -95,7 +95,7 @@ class NaturalGradientLearner:
         decay = 1 / (1 + state.step_index / config.step_decay_versions)
         full_step_size = config.step_size * max(decay, config.min_step_fraction)
         step_size = config.fleet_weight * full_step_size * min(len(rows) / _FULL_STEP_ROW_COUNT, 1) ** 0.5
-        # Adversaries cannot move the median of the declared versions out of the honest range.
+        # A minority cannot move the median of the declared versions out of the honest range.
         base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
         step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)
         base_parameters = reference.get_parameters(base_version)

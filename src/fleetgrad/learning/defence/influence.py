@@ -8,7 +8,7 @@ from fleetgrad.learning.optimizer.metric import Metric
 
 MIN_GAIN, MAX_GAIN = 0.05, 2.5
 MAX_DIRECTION_NORM = 0.1
-"""Four times what a fifth of the rows can add to the shrunk mean."""
+"""About the norm in an honest round of 250 rows, most of which is sampling noise."""
 HALF_GAIN_SHARE = 0.03
 
 
