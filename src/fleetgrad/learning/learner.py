@@ -20,6 +20,7 @@ from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS, is_simulator_contradicted
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
+from fleetgrad.learning.optimizer.member_selection import select_members
 from fleetgrad.learning.optimizer.state import encode_optimizer_state
 from fleetgrad.learning.optimizer.trust_region import limit_step
 from fleetgrad.learning.reference import Reference
@@ -32,6 +33,7 @@ _MAX_ZERO_SCORE = 1e-6
 """An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
 _FULL_STEP_ROW_COUNT = 100
 """A smaller round takes a shorter step, so that the step has no more sampling noise."""
+_MAX_VOTER_COUNT = 256
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
 
@@ -107,16 +109,22 @@ class NaturalGradientLearner:
         distance = self._choose_distance(reference, proposal, base_parameters)
         values = reference.metric.unwhiten_step(distance * proposal.direction)
         delta, divergence = limit_step(config, reference, base_parameters, values, rng)
+        sample = rng.permutation(np.flatnonzero(scales))[:_MAX_VOTER_COUNT]
+        unit_rows, retained_members = rows[sample] * scales[sample, None], []
+        if reference.trusted_step and config.fleet_weight and len(sample):
+            selected = select_members(unit_rows, reference.simulator_rows)
+            retained_members = reference.member_indexes[selected].tolist()
+        state = state._replace(step_index=state.step_index + 1, retained_members=tuple(retained_members))
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
             "coalition_fraction": aggregate.coalition_fraction,
             "simulator_fall": reference.check.loss_ratio,
             "loss_bound": reference.check.loss_bound,
-            "separability": compute_separability(rows, scales, reference.simulator_rows),
+            "separability": compute_separability(unit_rows, reference.simulator_rows),
             "step_size": distance,
             "divergence": divergence,
         }
-        optimizer_state = encode_optimizer_state(state._replace(step_index=state.step_index + 1))
+        optimizer_state = encode_optimizer_state(state)
         return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
 
     def _choose_distance(

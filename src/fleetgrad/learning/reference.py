@@ -43,7 +43,8 @@ class Reference:
             np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63)
         )
 
-        self._batches = simulator.draw_batches(rng)
+        self._batches = simulator.draw_batches(state.retained_members, rng)
+        self.member_indexes = np.concatenate([batch.member_indexes for batch in self._batches])
         policies = [context.history.get_coefficients(version), *list_anchors(context, state.first_version)]
         simulator.prefetch_results(
             self._list_gradient_calls(self.parameters, self._batches),

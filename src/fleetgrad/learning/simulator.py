@@ -105,9 +105,10 @@ class Simulator:
         perturbed += rng.standard_normal(perturbed.shape, np.float32)
         return np.asarray(observations)
 
-    def draw_batches(self, rng: np.random.Generator) -> list[MemberBatch]:
+    def draw_batches(self, retained_members: tuple[int, ...], rng: np.random.Generator) -> list[MemberBatch]:
         """Return independent batches of `member_count` new members in all."""
         members = rng.integers(2**31, size=self.member_count)
+        members[: len(retained_members)] = retained_members[: len(members)]
         batches = np.array_split(members, -(-len(members) // _MEMBERS_PER_BATCH))
         return [MemberBatch(batch, int(rng.integers(2**63))) for batch in batches]
 

@@ -4,20 +4,15 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 
-_MAX_ROW_COUNT = 256
 
-
-def compute_separability(rows: FloatArray, scales: FloatArray, member_rows: FloatArray) -> float:
-    """Return how often a scaled row outscores a member along the difference of the two means.
+def compute_separability(unit_rows: FloatArray, member_rows: FloatArray) -> float:
+    """Return how often a row outscores a member along the difference of the two means.
 
     This area under the ROC curve is 0.5 for equal distributions and 1 for disjoint ones. Each row is left
     out of its own mean.
     """
-    indexes = np.flatnonzero(scales)
-    indexes = indexes[:: len(indexes) // _MAX_ROW_COUNT + 1]
-    if min(len(indexes), len(member_rows)) < 2:
+    if min(len(unit_rows), len(member_rows)) < 2:
         return 0.5
-    unit_rows = rows[indexes] * scales[indexes, None]
     row_scores, member_scores = _score_rows(unit_rows, member_rows), -_score_rows(member_rows, unit_rows)
     return float(np.mean(row_scores[:, None] > member_scores))
 

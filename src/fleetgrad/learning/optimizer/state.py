@@ -20,16 +20,23 @@ class OptimizerState(NamedTuple):
     """The latest version that was near the trusted one there. An automatic rollback returns to it."""
     rollback_version: int = 0
     """The version that the last automatic rollback created, or 0."""
+    retained_members: tuple[int, ...] = ()
+    """The simulator members that the next step runs again, on new episodes."""
 
 
 def encode_optimizer_state(state: OptimizerState) -> bytes:
-    return _FORMAT.pack(_FORMAT_VERSION, *state)
+    members = state.retained_members
+    return _FORMAT.pack(_FORMAT_VERSION, *state[:-1]) + struct.pack(f"<{len(members)}I", *members)
 
 
 def decode_optimizer_state(data: bytes, version: int) -> OptimizerState:
     """Return the state stored with `version`. An empty one, or another algorithm's, starts anew there."""
     state = OptimizerState(0, version, version, version)
     layout = {**_EARLIER_FORMATS, _FORMAT_VERSION: _FORMAT}.get(data[0]) if data else None
+    member_count, remainder = divmod(len(data) - _FORMAT.size, 4)
+    if layout is _FORMAT and member_count > 0 and not remainder:
+        state = state._replace(retained_members=struct.unpack_from(f"<{member_count}I", data, _FORMAT.size))
+        data = data[: _FORMAT.size]
     if layout is None or len(data) != layout.size:
         return state
     return state._replace(**dict(zip(state._fields, layout.unpack(data)[1:], strict=False)))
