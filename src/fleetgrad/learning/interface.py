@@ -64,7 +64,7 @@ class StepResult:
     requires_operator: bool = False
     """With `rollback_version`: the pause lasts until `fleetgrad training resume`."""
     simulator_rows: FloatArray | None = None
-    """The unit rows of this step's new simulator members, in the coordinates of `rows`."""
+    """The unit rows of this step's simulator members, in the coordinates of `rows`."""
 
     def __post_init__(self) -> None:
         if self.rollback_version is not None and not self.pause_reason:

@@ -33,6 +33,8 @@ _MAX_ZERO_SCORE = 1e-6
 """An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
 _FULL_STEP_ROW_COUNT = 100
 """A smaller round takes a shorter step, so that the step has no more sampling noise."""
+_TRUSTED_DECAY_RATIO = 2
+"""A trusted step has half the gain of the fleet's own, so late steps then have the same length."""
 _MAX_VOTER_COUNT = 256
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
@@ -94,7 +96,8 @@ class NaturalGradientLearner:
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
-        decay = 1 / (1 + state.step_index / config.step_decay_versions)
+        decay_versions = config.step_decay_versions * (_TRUSTED_DECAY_RATIO if reference.trusted_step else 1)
+        decay = 1 / (1 + state.step_index / decay_versions)
         full_step_size = config.step_size * max(decay, config.min_step_fraction)
         step_size = config.fleet_weight * full_step_size * min(len(rows) / _FULL_STEP_ROW_COUNT, 1) ** 0.5
         # A minority cannot move the median of the declared versions out of the honest range.

@@ -20,12 +20,12 @@ from fleetgrad.policy.spec import PolicySpec
 _STATE_COUNT = 2048
 _STEP_COUNT = 3072
 """Of the episodes behind one set of gradients or returns."""
-_TRUSTED_STEP_COUNT = 12_288
+_TRUSTED_STEP_COUNT = 24_576
 """Of the episodes behind a trusted step."""
 _PERTURBATION_PERIOD = 4
 """One state in this many gets unit noise, so that the metric covers states which the simulator lacks."""
 _MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 8, 128
-_MIN_TRUSTED_MEMBER_COUNT, _MAX_TRUSTED_MEMBER_COUNT = 8, 128
+_MIN_TRUSTED_MEMBER_COUNT, _MAX_TRUSTED_MEMBER_COUNT = 8, 256
 _EPISODES_PER_MEMBER = 4
 _MEMBERS_PER_BATCH = 16
 _CACHED_VERSION_COUNT = 16
@@ -106,7 +106,7 @@ class Simulator:
         return np.asarray(observations)
 
     def draw_batches(self, retained_members: tuple[int, ...], rng: np.random.Generator) -> list[MemberBatch]:
-        """Return independent batches of `member_count` new members in all."""
+        """Return independent batches of `member_count` members: `retained_members`, then new ones."""
         members = rng.integers(2**31, size=self.member_count)
         members[: len(retained_members)] = retained_members[: len(members)]
         batches = np.array_split(members, -(-len(members) // _MEMBERS_PER_BATCH))

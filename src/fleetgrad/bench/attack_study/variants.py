@@ -10,7 +10,7 @@ HONEST = "none"
 DEFAULT_VARIANT = "default"
 LONG_VARIANT = "24_hours"
 SHORT_UNFILTERED_VARIANT = "unfiltered_1_hour"
-WORST_ATTACK = "subgroup_minority"
+WORST_ATTACK = "graded_minority"
 """The worst in tuning runs."""
 BYTE_BUDGETS = (10_000, 30_000)
 
@@ -50,11 +50,12 @@ _STRONGEST_ATTACKS = (
     "drift_cancelling",
     "evasive_costliest_day",
     "evasive_minority",
-    "optimal_costliest_day",
-    "optimal_cooling_events",
-    "optimal_heating_events",
+    "graded_cooling_events",
+    "graded_costliest_day",
+    "graded_costliest_episodes",
+    "graded_heating_events",
     "optimal_minority",
-    "subgroup_small",
+    "subgroup_minority",
     WORST_ATTACK,
 )
 _MAJORITY_ATTACKS = (

@@ -6,10 +6,10 @@ from scipy.linalg import cho_factor, cho_solve
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.optimizer.metric import Metric
 
-MIN_GAIN, MAX_GAIN = 0.05, 2.5
+MIN_GAIN, MAX_GAIN = 0.01, 4.0
 MAX_DIRECTION_NORM = 0.1
 """About the norm in an honest round of 250 rows, most of which is sampling noise."""
-HALF_GAIN_SHARE = 0.03
+HALF_GAIN_SHARE = 0.25
 
 
 class FleetGain:

@@ -5,7 +5,7 @@ from scipy.special import softmax
 
 from fleetgrad.arrays import FloatArray, IntArray
 
-RETAINED_SHARE = 0.85
+RETAINED_SHARE = 0.5
 """The other members are drawn anew in every step, so no vote can remove a part of the ranges."""
 _VOTE_SHARPNESS = 2.0
 

@@ -1,4 +1,4 @@
-"""The corrective step on a simulator that covers the fleet. No agent can influence or predict its draws."""
+"""The corrective step on a simulator that covers the fleet. No agent can predict its draws."""
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.covariance import Covariance
@@ -7,7 +7,7 @@ from fleetgrad.learning.optimizer.corrective import Proposal
 from fleetgrad.learning.optimizer.metric import Metric
 
 SIMULATOR_GAIN = 0.5
-_SIMULATOR_RIDGE = 0.1
+_SIMULATOR_RIDGE = 0.3
 """With the fleet's smaller ridge, a harmed minority of members could not outweigh a fifth of the rows."""
 
 
