@@ -2,7 +2,7 @@
 
     python -m experiments.trusted_variants regret scenarios/year.toml hours=2 fleet.attack=evasive_minority
 
-The variants keep their state in memory, so they do not survive a failover.
+`regret` keeps its averages in memory, so it does not survive a failover.
 """
 
 import argparse
@@ -10,29 +10,14 @@ import json
 from pathlib import Path
 
 import numpy as np
-from scipy.special import softmax
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.learning import learner
-from fleetgrad.learning.defence.aggregate import aggregate_rows
 from fleetgrad.learning.defence.displacements import get_anchor_version
+from fleetgrad.learning.optimizer import member_selection
 from fleetgrad.learning.reference import Reference
-from fleetgrad.learning.simulator import Simulator
 from fleetgrad.simulation.runner import simulate_scenario
-
-retained_members = []
-"""These take the place of new members in the next step."""
-drawn_members = []
-draw_new_batches = Simulator.draw_batches
-
-
-def draw_batches(simulator, rng):
-    batches, retained = draw_new_batches(simulator, rng), iter(retained_members)
-    for batch in batches:
-        batch.member_indexes[:] = [next(retained, member) for member in batch.member_indexes]
-    drawn_members[:] = np.concatenate([batch.member_indexes for batch in batches]).tolist()
-    return batches
 
 
 class RegretReference(Reference):
@@ -48,16 +33,18 @@ class RegretReference(Reference):
         losses = 2 * (best - self.compute_returns(version)) / (np.abs(best) + np.abs(best).mean())
         regrets = np.clip(losses - 0.05, 0, 1)
         self.trusted_step.direction += 3 * regrets @ self.simulator_rows / len(regrets)
-        averages = 0.8 * np.append(self.average_regrets, regrets[len(retained_members) :] / 2) + 0.2 * regrets
+        averages = (
+            0.8 * np.append(self.average_regrets, regrets[len(self.average_regrets) :] / 2) + 0.2 * regrets
+        )
         selected = np.argsort(-averages)[: len(averages) // 4]
-        retained_members[:] = np.take(drawn_members, selected)
+        learner.select_members = lambda *_: selected
         RegretReference.average_regrets = averages[selected]
 
     def compute_returns(self, version):
-        rng, parameters = np.random.default_rng(drawn_members), self.get_parameters(version)
-        arguments = (self.basis.spec, parameters, self._simulator._task, drawn_members, rng)
+        rng, parameters = np.random.default_rng(self.member_indexes), self.get_parameters(version)
+        arguments = (self.basis.spec, parameters, self._simulator._task, self.member_indexes, rng)
         episodes = collect_trajectories(*arguments, episode_count=4, population="simulator")
-        return episodes.rewards.reshape(len(drawn_members), -1).sum(axis=1)
+        return episodes.rewards.reshape(len(self.member_indexes), -1).sum(axis=1)
 
 
 class VoteReference(Reference):
@@ -71,22 +58,12 @@ class VoteReference(Reference):
         )
 
 
-def aggregate_and_select_members(rows, scales, weighting_basis, rng):
-    """Retain the 85% of the members that the fleet's rows resemble most, beyond what other members do."""
-    members = weighting_basis.simulator_rows
-    cosines = np.vstack([members, rows * scales[:, None]]) @ members.T
-    np.fill_diagonal(cosines, 0)
-    votes = softmax(2 * cosines / (cosines.std(axis=1, keepdims=True) + 1e-9), axis=1)
-    contrasts = votes[len(members) :].mean(axis=0) - votes[: len(members)].mean(axis=0)
-    retained_members[:] = np.take(drawn_members, np.argsort(-contrasts)[: int(0.85 * len(members))])
-    return aggregate_rows(rows, scales, weighting_basis, rng)
-
-
 VARIANTS = {
-    "default": ("Reference", Reference),
-    "regret": ("Reference", RegretReference),
-    "votes": ("Reference", VoteReference),
-    "posterior": ("aggregate_rows", aggregate_and_select_members),
+    "default": (learner, "Reference", Reference),
+    "regret": (learner, "Reference", RegretReference),
+    "votes": (learner, "Reference", VoteReference),
+    "posterior": (member_selection, "RETAINED_SHARE", 0.85),
+    "no_selection": (member_selection, "RETAINED_SHARE", 0.0),
 }
 
 
@@ -96,8 +73,7 @@ def main():
     parser.add_argument("scenario_path", type=Path)
     parser.add_argument("overrides", nargs="*")
     arguments = parser.parse_args()
-    Simulator.draw_batches = draw_batches
-    setattr(learner, *VARIANTS[arguments.variant])
+    setattr(*VARIANTS[arguments.variant])
     report = simulate_scenario(load_scenario(arguments.scenario_path, arguments.overrides), 1).report
     gains = [round(value - report.thermostat_return, 3) for value in report.returns_by_hour]
     print(json.dumps({**vars(arguments), "gains_by_hour": gains}, default=str))

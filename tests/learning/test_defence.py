@@ -17,6 +17,7 @@ from fleetgrad.learning.defence.influence import (
     MIN_GAIN,
     FleetGain,
 )
+from fleetgrad.learning.optimizer.member_selection import select_members
 from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.simulation.attacks.optimal_rows import optimize_rows
 
@@ -157,18 +158,27 @@ def test_optimal_attack_nearly_attains_the_bound_without_weights():
     assert 0.98 < direction @ target / (np.sqrt(RIDGE * 50 / 200) / 2) <= 1.0001
 
 
-def create_fleet_gain():
-    return FleetGain(Metric(np.diag(np.float32([1 - HALF_GAIN_SHARE, HALF_GAIN_SHARE, *[0] * 98])), 1e-3))
+TRACE_SHARES = np.float32([0.9, 0.09, 0.01, *[0] * 97])
+EXPECTED_GAINS = MIN_GAIN + (MAX_GAIN - MIN_GAIN) * TRACE_SHARES / (TRACE_SHARES + HALF_GAIN_SHARE)
 
 
 def test_gain_of_the_fleet_rises_with_a_directions_share_of_the_behaviour():
-    gains = create_fleet_gain().scale_vector(np.ones(WIDTH, np.float32))
-    assert gains[:3] == pytest.approx([MAX_GAIN, (MIN_GAIN + MAX_GAIN) / 2, MIN_GAIN], rel=0.05)
+    gains = FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).scale_vector(np.ones(WIDTH, np.float32))
+    np.testing.assert_allclose(gains, EXPECTED_GAINS, rtol=0.02)
 
 
 def test_unanimous_fleet_has_a_bounded_direction():
-    norms = [np.linalg.norm(create_fleet_gain().bound_direction(axis)) for axis in AXES]
-    assert 0.95 < max(norms) / (MAX_GAIN * MAX_DIRECTION_NORM) <= 1
+    fleet_gain = FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3))
+    norms = [np.linalg.norm(fleet_gain.bound_direction(axis)) for axis in AXES]
+    np.testing.assert_allclose(norms, MAX_DIRECTION_NORM * EXPECTED_GAINS, rtol=0.02)
+
+
+def test_rows_retain_the_members_that_they_resemble():
+    member_rows = draw_rows(100, 1, signal=0)
+    member_rows[::2] += AXES[70]
+    member_rows[1::2] -= AXES[70]
+    selected = select_members(clip_rows(draw_rows(250, signal=0) + AXES[70]), clip_rows(member_rows))
+    assert sorted(selected) == list(range(0, 100, 2))
 
 
 @pytest.mark.parametrize("probability", [0.02, 0.1])
@@ -182,11 +192,11 @@ def test_worst_unimodal_distribution_is_refused_at_nearly_the_stated_rate(probab
 
 
 def test_separability_shows_a_shifted_majority_but_not_a_fifth_of_outliers():
-    member_rows, rows, scales = draw_rows(100, 1), draw_rows(250), np.ones(250, np.float32)
-    assert compute_separability(rows, scales, member_rows) < 0.62
-    assert compute_separability(rows + 0.15 * AXES[30], scales, member_rows) > 0.9
+    member_rows, rows = draw_rows(100, 1), draw_rows(250)
+    assert compute_separability(rows, member_rows) < 0.62
+    assert compute_separability(rows + 0.15 * AXES[30], member_rows) > 0.9
     rows[:50] = AXES[30]
-    assert compute_separability(rows, scales, member_rows) < 0.7
+    assert compute_separability(rows, member_rows) < 0.7
 
 
 def test_error_bound_without_weights_is_nearly_attained():

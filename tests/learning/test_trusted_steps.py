@@ -95,6 +95,7 @@ def test_failover_before_every_trusted_step_changes_no_version():
             fleet.train_policy(1, lag=2, attack=reverse_rare_group, rotation_rounds=6)
     assert restarted.versions == steady.versions
     assert restarted.context.optimizer_state == steady.context.optimizer_state
+    assert len(steady.context.optimizer_state) < 1024
 
 
 @pytest.mark.parametrize("task", [None, GroupedTask()])
@@ -138,11 +139,11 @@ def test_only_a_repeated_rollback_requires_an_operator():
 
 def test_optimizer_state_of_release_0_5_keeps_its_baseline_versions():
     data = struct.pack("<BIQQQQ", 4, 700, 1, 650, 690, 55)
-    assert decode_optimizer_state(data, 900) == (700, 1, 650, 690, 0)
+    assert decode_optimizer_state(data, 900) == OptimizerState(700, 1, 650, 690)
 
 
 def test_optimizer_state_round_trips():
-    state = OptimizerState(700, 1, 650, 690, 40)
+    state = OptimizerState(700, 1, 650, 690, 40, (2**31 - 1, 7))
     assert decode_optimizer_state(encode_optimizer_state(state), 900) == state
 
 
