@@ -16,3 +16,21 @@ Each rule below failed in a test or a run before the next was tried.
 The opposite move is the same change of the coefficients with the other sign. A wrong simulator has a slope at the fleet's optimum, so it gains there what it loses here. Real harm is a loss on one side or both.
 
 The check is coarse on purpose. It does not notice a loss of a few percent of the gain, and it is not part of the margin at 20%.
+
+## Secret episodes, and a pause that lasts
+
+Adversaries knew the check's 128 fixed episodes, and caused five rollbacks by harming one of them. The episodes are now secret. With new episodes, "the best version" would drift down by chance,
+so a version becomes the trusted one only if it is significantly better, and a rollback needs the *lower* confidence bound of the loss.
+
+A 70% takeover of the tests' tracking task levels off just under the tolerance. Rounds until the rollback, on six seeds, where 150 means none:
+
+| Tolerance | Rounds |
+|---|---|
+| Half of the gain | 150 on every seed |
+| A third | 84 to 150 |
+| A quarter | 44 to 115 |
+
+A quarter at all times would be too tight, since honest LunarLander reached 1.2 times the full tolerance for a few versions. So the tolerance halves only after 40 unsafe versions.
+Four honest LunarLander seeds and two of CartPole then had no rollback. A simulator with 0.4 times the fleet's optimum still rolls back falsely on every seed, whatever the tolerance.
+
+With ranges, the check did not fire in any of our 40% and 70% runs on `year.toml`. The trusted steps keep the simulator's mean return up, so there is no loss for it to see.
