@@ -154,3 +154,10 @@ def test_home_that_only_cools_does_not_cool_against_its_other_heating(tmp_path):
         tmp_path, schedule=lambda days: np.full((24, 1), -0.4), heating_capacity=0, backup_capacity=0
     )
     assert controller.choose_setpoint(None, create_plan(-5), 0, Readings(23, -5, 0)).cooling == 27
+
+
+def test_recovery_starts_from_the_room_when_the_switch_returns_to_heat(tmp_path, policy):
+    controller, arguments = create_controller(tmp_path), (policy, create_plan(-5))
+    controller.choose_setpoint(*arguments, 0, Readings(18, -5, 0), switch="off")
+    setpoints = controller.choose_setpoint(*arguments, 1, Readings(18, -5, 0), switch="heat")
+    assert setpoints.heating == pytest.approx(18.66)

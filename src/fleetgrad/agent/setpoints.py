@@ -84,7 +84,9 @@ class SetpointRules:
         """Return `setpoints` with a heating setpoint that does not start a home's resistance heater."""
         if not self._nameplate.is_home:
             return setpoints
-        if not previous_setpoint >= OVERRIDE_RANGE[0]:  # the hour before is unknown, or had no heating
+        if previous_setpoint < OVERRIDE_RANGE[0]:  # the switch excluded heating in the hour before
+            previous_setpoint = indoor_temperature
+        if math.isnan(previous_setpoint):
             previous_setpoint = self._preferred - COMFORT_HALF_WIDTH * (setpoints.origin != "fallback")
         max_ramp_setpoint = (
             math.inf if setpoints.origin == "fallback" else self._preferred - COMFORT_HALF_WIDTH
