@@ -51,3 +51,27 @@ These are the heating days of `homes.toml`. Every row met the goals easily on co
 On `murrow.toml`, a peak charge of 0, 2 and 12 changes the fleet's peak by +39%, +2% and -6%, and in the heat wave by +19%, +5% and -2%. The cost falls by 25%, 22% and 20%. So 12 is the default.
 
 The new default had a trap: under it, a version 0 that imitates the benchmark's abrupt pre-cooling has -14.0, against the thermostat's -4.2. It now imitates a gradual schedule.
+
+## The winter peak under trusted corrective steps
+
+With the earlier learner, two honest hours met every goal on the heating days of training: cost -6.9%, event load -59%, peak -3%. With the learner of commit c323901 and `mixed`, six hours gave a held-out winter peak of +20%.
+On the coldest nights, that policy pre-heated with the resistance heater. The simulator's homes with a back-up paid a peak charge of 0.25 a day for it, and the plants 2.69. The probable cause is that this learner
+leaves rare states to the simulator; no run separated it from the attack.
+
+Two hours under `mixed`, heating days of training, in %:
+
+| Change | Cost | Event load | Fleet peak |
+|---|---|---|---|
+| A: ranges with smaller heat pumps and back-ups | -7.2 | -61 | +12 |
+| B: A, and the model's peak threshold lower by 8% of the heater | -6.9 | -51 | +8 |
+| A's policy with the ramp ending at the band's edge, not retrained | -7.4 | -56 | +1 |
+| B's policy with the same | -7.1 | -48 | -2 |
+
+The product has A, the shorter ramp, and a margin of 4% for homes with a heat pump. It did not transfer: a new seed on the held-out days had -5.6%, -41% and +12% after three hours.
+The season's peak is one hour of one day, so tuning on it overfits. The next attempt should tune on the mean of the coldest days' peaks, and give the model the bursts of a heater that latches.
+
+## Consecutive days
+
+Through the controller over 28 consecutive days, that policy lost to the tuned schedule in winter and spring, though it wins on single heating days. An earlier policy in 48 other homes had -0.12, +0.14, +0.97 and +0.13
+from winter to autumn, and a summer error of 0.49 K against the autoregression's 0.42. So the sample matters. Two causes are suspected, and neither was measured. An episode ends at midnight and prices missing heat at the
+day's cheapest rate, although a back-up may replace it. And the controller's ramp restarted at the band's edge when the switch returned to heat, which is now fixed.
