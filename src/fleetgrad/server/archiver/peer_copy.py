@@ -14,7 +14,10 @@ from aiohttp import web
 from fleetgrad.server.archiver.client import FILE_PATH, ArchiverClient
 from fleetgrad.server.archiver.verification import receive_archive_file, remove_database
 from fleetgrad.storage.archive import DamagedArchiveError
+from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 
+_FILE_TARGET = f"{FILE_PATH}?max_format_version={ARCHIVE_FORMAT_VERSION}"
+"""Releases before 0.6.0 state no format. A later one crashes them, but they recover from a refusal."""
 _CHUNK_BYTES = 4 << 20
 _STALL_TIMEOUT_SECONDS = 30.0
 _DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(
@@ -46,6 +49,8 @@ class ArchiveFileServer:
         return not is_busy
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
+        if int(request.query.get("max_format_version", 0)) < ARCHIVE_FORMAT_VERSION:
+            raise web.HTTPNotAcceptable(text=f"the archive has format_version={ARCHIVE_FORMAT_VERSION}")
         connection = sqlite3.connect(self._path, timeout=0.5, isolation_level=None, check_same_thread=False)
         with contextlib.closing(connection):
             async with self._write_lock:
@@ -71,7 +76,7 @@ async def forward_archive_file(
     response = web.StreamResponse()
     try:
         async with session.get(
-            archiver_url + FILE_PATH, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True
+            archiver_url + _FILE_TARGET, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True
         ) as source:
             response.content_length = source.content_length
             await response.prepare(request)
@@ -110,7 +115,7 @@ async def copy_archive_from_peer(
             continue
         logger.info("copying the archive of %s at head_index=%d", peer.url, status.head_index)
         try:
-            await _download_file(session, peer.url + FILE_PATH, path)
+            await _download_file(session, peer.url + _FILE_TARGET, path)
             return
         except (aiohttp.ClientError, OSError, sqlite3.OperationalError, DamagedArchiveError) as error:
             logger.warning("cannot copy the archive of %s: %s", peer.url, error)
