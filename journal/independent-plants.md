@@ -41,9 +41,24 @@ These runs used Dulles and Chicago. The manual's figures use Oklahoma City and D
 | The fallback's own jump to the occupant's setpoint started the heater: 35 against 32 kWh | It ramps |
 | `dual_fuel` refused a good policy in 19% of hours, because the model had no compressor lockout | Modelled |
 | A fixed temperature swing misrated a thermostat with a 2 °F differential | Estimated per home |
-| A very light house with a 0.6 K droop fell back on 7 of 28 Chicago days | 3 of 28 remain |
-| An undersized heat pump in Chicago, with a nameplate heat loss that is far too low: own thermostat -59.9, controller -61.6, unchecked policy -92.5 | The check removes most of the harm, but not all. Not measured again |
+| A very light house with a 0.6 K droop fell back on 7 of 28 Chicago days | 2 of 28 remain |
+| An undersized heat pump in Chicago, with a nameplate heat loss that is far too low: own thermostat -59.9, controller -61.6, unchecked policy -92.5 | The check removes most of the harm, but not all: -49.4 against -47.7 under the final reward |
 | A policy with an output bias of +0.15 was refused in 89 to 100% of hours. With -0.3, one house ended at -3.26 against its thermostat's -2.92 | Not measured again |
+
+## All held-out runs
+
+Each policy trained under `mixed`. The manual has each plant's last run. These are winter's gain over the own thermostat, and changes from the matched thermostat.
+
+| Plant | Commit | Policy | Gain | Event load | Cost | Peak | Daily peak | Fault days in all periods |
+|---|---|---|---|---|---|---|---|---|
+| EnergyPlus | b9334d0 | 2 hours, seed 7 | 0.91 | -46% | -1% | -4% | +10% | 0 |
+| EnergyPlus | a0f1595 | 6 hours, seed 6101 | 0.90 | -48% | -1% | +2% | +12% | 0 |
+| EnergyPlus | a0f1595 | The same, and `--training-versions 60` | 0.95 | -49% | -1% | +3% | +11% | 1 |
+| EnergyPlus | 4dcac8c | 3 hours, seed 6102 | 0.92 | -44% | -2% | +11% | +7% | 0 |
+| OCHRE | b9334d0 | 2 hours, seed 7 | 1.74 | -55% | -1% | +6% | +17% | 0 |
+| OCHRE | a0f1595 | 6 hours, seed 6101 | 1.78 | -57% | 0% | +12% | +13% | 0 |
+
+Training on the houses adds little: 0.05 in winter and 0.13 in summer. At 4dcac8c only the heat pump pre-heats.
 
 ## Open
 
