@@ -9,6 +9,8 @@ from fleetgrad.errors import InputError
 from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.defence.influence import FleetGain
+from fleetgrad.learning.optimizer.member_selection import select_members
+from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
 from fleetgrad.reports.buildings import ControllerTrace
 from fleetgrad.reports.evaluation import create_controllers
 from fleetgrad.simulation.attacks.evasion import assign_amplitudes, predict_fleet_step
@@ -109,9 +111,22 @@ def test_drift_model_keeps_the_weight_of_some_rows_that_continue_a_displacement(
     assert aware.direction @ direction > unaware.direction @ direction
 
 
-def test_graded_attack_does_not_read_the_learner(context):
-    rows = create_attack("graded_descent").craft_rows(replace(context, get_learner=pytest.fail)).gradients
-    assert rows.shape == context.own_gradients.shape
+def test_graded_attack_reads_neither_the_learner_nor_its_members(context):
+    def craft_gradients(members):
+        state = decode_optimizer_state(b"", context.step.parent_version)._replace(retained_members=members)
+        step = replace(context.step, optimizer_state=encode_optimizer_state(state))
+        altered = replace(context, step=step, get_learner=pytest.fail, rng=np.random.default_rng(0))
+        return create_attack("graded_descent").craft_rows(altered).gradients
+
+    np.testing.assert_array_equal(craft_gradients(()), craft_gradients(tuple(range(100))))
+
+
+def test_member_voting_selects_members_that_favour_the_target(context):
+    attack, reference = create_attack("member_voting"), context.get_learner().get_reference(context.step)
+    rows = whiten_to_unit_rows(reference.metric, attack.craft_rows(context).gradients)
+    target = reference.metric.whiten_gradients(unwhiten_gradients(*attack.get_target_direction(context)))
+    scores = reference.simulator_rows @ target
+    assert scores[select_members(rows, reference.simulator_rows)].mean() > scores.mean() + 0.2 * scores.std()
 
 
 def test_graded_attack_chooses_the_amplitudes_that_move_the_learner_further(context):

@@ -1,6 +1,7 @@
 """Keeps the weights that the default defence gives to crafted rows high."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import cast
 
 import numpy as np
@@ -10,6 +11,7 @@ from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows,
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.learning.optimizer.metric import Metric
+from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
 from fleetgrad.learning.reference import Reference
 from fleetgrad.simulation.attacks.interface import AttackContext
 from fleetgrad.simulation.attacks.optimal_rows import DriftModel
@@ -41,7 +43,9 @@ class LearnerCopy:
             self._learner = NaturalGradientLearner(
                 config, context.basis, context.task, seed, is_defended=True
             )
-        reference = self._learner.get_reference(context.step)
+        state = decode_optimizer_state(context.step.optimizer_state, context.step.parent_version)
+        public_state = encode_optimizer_state(state._replace(retained_members=()))
+        reference = self._learner.get_reference(replace(context.step, optimizer_state=public_state))
         return None if isinstance(reference, str) else reference
 
 
