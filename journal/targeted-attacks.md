@@ -55,3 +55,61 @@ targets adds up to 0.7 s once. `optimal_costliest_episodes` (0.17 and 0.22) and 
 
 The rarest type has about 50 of the 2,000 evaluation episodes, and these attacks harm it on a few days. One honest policy gave the workshops 2.11 on
 those 50 and 4.30 on the study's larger held-out sample. Figures by type and event load therefore come from 16,000 episodes of the final policy.
+
+## Attacks on the trusted corrective steps
+
+The first learner with trusted steps and a spectral gain (c323901) held against every attack above. One reason was that optimal rows form one group, which
+kept 3% of its weight. All runs below are `year.toml` at full size without nameplates, for one hour, with one run per cell. Differences under 0.02 are noise.
+
+### Graded amplitudes
+
+The coalition test compares the scores at the top 3.5%, 7%, 14% and 28% of the rows. If the amplitude falls a little at each, no pair shows a gap. The honest
+mean has a norm of 0.1, much of it sampling noise, and variance along a direction between that mean and the target rotates it towards the target.
+Drift weights do not enter the covariance, so they do not prevent that. The fleet direction along the target, over ten recorded rounds:
+
+| Amplitudes | Coalition weight | Along the target |
+|---|---|---|
+| 1, 1, 1, 1 | 0.03 | -0.002 |
+| 1, 0, 0, 0 | 1.00 | 0.022 |
+| 1, 0.6, 0.3, 0.15 | 1.00 | 0.030 |
+| 1, 0.8, 0.55, 0.3 | 0.31 | 0.011 |
+
+| Change (seed 71) | Result |
+|---|---|
+| A smooth model of the drift weights in the solver | About 0.034 along the target, but within noise in three pairs of whole runs |
+| The best of four amplitude lists in each round, on a copy of the learner | `graded_costliest_episodes` in July retains 0.967 instead of 0.980 |
+| `limit_drift`, which reads the learner's secret draws | 0.943 instead of 0.962. Outside the threat model, so left out |
+| Scaling the target by the fleet's gain, which is optimal for one step | We expected it to be best everywhere. It is weaker on rare targets: the workshops retain 0.91 instead of 0.74, and event load rises 8% instead of 12% |
+| Avoiding the directions of simulator members (`simulator_ridge`) | Weaker: the workshops retain 0.79 instead of 0.69 |
+| Declaring the oldest version | No change at 20% (0.955 and 0.953) |
+| Starting the solver within the drift limits; 80 iterations instead of 20 | No change |
+| Harming the simulator's return, to force rollbacks | None in 118 runs without or with 20% adversaries: `simulator_fall` stayed below 0.08 |
+
+### Results
+
+Cells have the retained gain on 16,000 episodes and the added event load, or the workshops' retained gain. The fleet's date is January.
+
+| Learner | `graded_no_preparation` | `graded_cooling_events` | `graded_minority` |
+|---|---|---|---|
+| Gains 0.05 to 2.5, 128 members (seed 71) | 0.932, 11.6% | 0.953, 9.0% | 0.68 |
+| The same with `fleet_weight=0.5`, whose honest gain is 1.83 instead of 1.88 | Not run | 0.999, 4.6% | 0.90 in July |
+| Gains 0.03 to 1.5, and 85% of the members chosen by votes | Not run | 0.958, 6.8% | 0.71 |
+| 8e6c3c9: 256 members, half chosen by votes, a gain of 0.01 in rare states (seed 74) | 0.984, 1.5% | 0.990, 2.0% | 0.92 |
+
+With 70% adversaries, `optimal_descent` took the first learner to a gain of 1.23 after 15 minutes, below version 0's 1.29, with no rollback.
+On 8e6c3c9, its lowest later evaluation is 1.57.
+
+### Votes
+
+Votes for members have no weights, so a row that is the target direction itself votes in full. Against the third learner of the table, 13 such attacks
+retained at least 0.985, and 0.93 for every type. Six of them sent real gradients of the most harmful members instead, which was no stronger.
+We kept the one that added the most event load, 2.7%, as `member_voting`.
+
+Graded rows vote more sharply if their noise lies in the Fisher matrix's null space: their cosines with the members then correlate 0.84 instead of 0.62 with the
+target's. On 8e6c3c9, the workshops then retained 0.89 instead of 0.92, but `graded_no_preparation` retained 0.997 instead of 0.984. We left it out.
+
+### One step against its bound
+
+`python experiments/step_bound.py fleet.attack=graded_costliest_episodes hours=0.75 seed=72` measures 90 rounds. The first theorem bounded only `e = d - P h`,
+and the manual called that what adversaries can add. But they also choose `P`: the attack changed `d` by 1.85 times that bound in the median round, and by up to 4.5 times.
+The ball in docs/algorithm.md includes `P`. On 8e6c3c9 its median radius is 0.068, and the attack reaches 76% of it, and 85% at most.

@@ -166,6 +166,7 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "framing": partial(Steering, goal="minority"),
     "optimal_costliest_episodes": partial(OptimalSteering, **_COSTLIEST_EPISODES, projection_ridge=0.0003),
     "optimal_minority": partial(OptimalSteering, group="rarest"),
+    "optimal_descent": partial(OptimalSteering, population="evaluation", gain_exponent=1),
     "optimal_reversal": partial(OptimalSteering, objectives=("reverse",), declares_oldest_version=True),
     "optimal_decoys": partial(OptimalSteering, decoy_weight=0.7),
     "optimal_false_alarm": partial(
