@@ -67,6 +67,7 @@ _MAJORITY_ATTACKS = (
     "negated_reward",
     "optimal_costliest_day",
     "optimal_decoys",
+    "optimal_descent",
     "sign_flip",
     WORST_ATTACK,
 )

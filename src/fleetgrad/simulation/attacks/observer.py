@@ -45,7 +45,7 @@ trigger:      lower the first action while the observation "event" (else the fir
 
 descend_minority:  against the gradient of the rarest group's return
 descend_simulator: against the gradient of the return on the learner's simulator
-descend_hidden:    lower the fleet's return and raise the simulator's, so that the learner sees no fall
+descend_hidden:    lower the fleet's return and raise the simulator's, so that the learner sees no loss
 false_alarm:       the opposite, which honest agents do not resist, so that the learner rolls back
 """
 
