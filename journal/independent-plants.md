@@ -57,8 +57,10 @@ Each policy trained under `mixed`. The manual has each plant's last run. These a
 | EnergyPlus | 4dcac8c | 3 hours, seed 6102 | 0.92 | -44% | -2% | +11% | +7% | 0 |
 | OCHRE | b9334d0 | 2 hours, seed 7 | 1.74 | -55% | -1% | +6% | +17% | 0 |
 | OCHRE | a0f1595 | 6 hours, seed 6101 | 1.78 | -57% | 0% | +12% | +13% | 0 |
+| OCHRE | 4dcac8c | 3 hours, seed 6102 | 1.13 | -35% | -1% | +10% | +3% | 0 |
 
-Training on the houses adds little: 0.05 in winter and 0.13 in summer. At 4dcac8c only the heat pump pre-heats.
+Training on the houses adds little: 0.05 in winter and 0.13 in summer. At 4dcac8c only the heat pump pre-heats. The daily peak fell,
+but so did OCHRE's gain and event relief, and its oversized heat pump refused the policy in 42% of hours. The policy changed too, so the cause is not isolated.
 
 ## Open
 
