@@ -92,3 +92,49 @@ other two kept training.
 | `database_end` in `tests/cluster/test_recovery.py` | As strict about data. A cut through a live entry must still replace the member. The old cut no longer must, but every retained entry is compared |
 | `tests/faults`, live | Moved and marked. No limit, load or seed changed |
 | `tests/faults`, model | Stricter: it drives the real commit state machine and adds automatic rollbacks. `make test` now runs 200 of the 2,000 short schedules and none with ICMP errors; `make unit-test` runs all |
+
+# The audit of release 0.6.0
+
+## Promises and method
+
+| Promise | Source | Checked by |
+|---|---|---|
+| Durable, immutable, ordered and latest versions; at most once; the version lag; the pause rule | The brief | `checker.py` |
+| No reply permits acting after an acknowledged stop or revocation; a device acts only within a lease from after its last stop | `docs/agent.md` | `permissions.py` |
+| A rollback restores its source's weights; a second automatic one pauses until an operator resumes | `docs/algorithm.md` | `checker.py` |
+| Service continues with a connected majority, and resumes by itself | `docs/promises.md` | A probe of each `/readyz` every second |
+| The margin with 20% adversaries | The brief | Paired fleets |
+
+`fleetgrad check` compares permissions with the log, so it would accept a log that lost a stop. `permissions.py` compares them with the start, end and
+exit code of each operator's command. The simulated fleet stores nothing and its leases outlast a run, so `clients.py` adds 40 agents with files and a
+lease of 30 s, on a machine that loses power.
+
+Three machines of 6 cores ran `disks` for three clusters at once: a new one, and one each that began on `47e2900` and `0607e47` with that release's
+fleet. This replaces the milder `upgrade` schedule. Three machines of 8 cores ran `learning` for six clusters. Four more ran the fleets, with seed 8801.
+etcd was 3.5.30. Six learners overloaded their machines at `time_scale=15`, so 3 fleet hours gave about 200 versions instead of 360.
+
+## First run, on `8e6c3c9`
+
+The new cluster of `disks` had no violation in 299,166 requests, and `learning` none in 1,234,926. The mean returns of the last hour were -6.462 (honest),
+-6.497 (20% `subgroup_minority`), -6.472 (20% `evasive_costliest_episodes`) and -6.479 (70% `negated_reward`). Without ranges, the takeover
+caused two rollbacks and a pause until `training resume`, at -7.443. Version 0 has -7.108.
+
+**Both upgrading clusters stopped for good after 105 s**, so their histories were not checked. Replica 1, still on the earlier release, lost its disk and downloaded
+the archive of the upgraded replica 0. Format 3 raised an error that its download loop does not catch, so it crashed and asked the same peer again.
+When replica 2 lost its disk 40 s later, a majority of disks was gone, and the cluster rightly refused service. The manual had a caveat for this.
+
+| Option | Result |
+|---|---|
+| Upgrade the replica in the schedule, as the caveat said | Rejected. It changes the test, and a replica that loses its disk should need no operator |
+| Send an earlier release the file with format 2 in its header | Not tried. It would hold entries that it cannot read |
+| Refuse the file unless the request states a sufficient format | Chosen. Both earlier releases catch an HTTP error, ask the next peer, and at last apply the entries. On one machine, both recovered with two upgraded peers |
+
+## Other checks
+
+- The programs of the two earlier manuals ran, with their examples' scenarios and plug-ins. The OCHRE examples were not run.
+- The old live test of a full disk also asserted that gradients are applied afterwards, and its replacement did not. `tests/agent/test_lease.py` now does.
+  The changes to `test_rollback.py` and `test_key_safety.py` are as strict.
+- `rollout report` took every day of zeros for missing readings, also on an air conditioner's own meter. That was found by reading, after a wrong guess:
+  the message of the commit that fixed it says that the rule refused the meter file of 0.5.0's walkthrough. That file was refused because it had only three devices.
+- With 70% adversaries on `examples/own_calendar` and `mismatch=1`, the learner before `8e6c3c9` fell to -7.39 under `drift` before its second rollback, where version 0 has -2.09.
+  With `8e6c3c9` and the default ranges, `drift` reached -2.25 in 1.3 hours without a rollback, and `negated_reward` -1.56. Each is one seed in virtual time.
