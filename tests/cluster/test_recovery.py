@@ -445,12 +445,14 @@ def test_full_disk_stops_one_replica_until_space_returns(tmp_path):
 
 
 @pytest.mark.fault
-def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archive(cluster):
+@pytest.mark.parametrize("extra_entry_count", [0, 40])
+def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archive(cluster, extra_entry_count):
     cluster.kill_replicas(B, C)
     for name in (B, C):
         cluster.copy_disk(name)
     cluster.start_replicas(B, C)
     cluster.assert_recovered()
+    cluster.commit_entries(extra_entry_count)
     cluster.kill_replicas(A, B, C)
     for name in (B, C):
         cluster.restore_disk(name)

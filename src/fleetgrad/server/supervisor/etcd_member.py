@@ -41,7 +41,7 @@ from fleetgrad.server.supervisor.reports import (
     ReplicaState,
     fetch_replica_reports,
 )
-from fleetgrad.server.supervisor.verification import DatabaseVerifier
+from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
@@ -325,7 +325,11 @@ class EtcdMember:
         if gap := find_archive_gap(self.report, peers):
             return gap
         if self.report.position is None or self.report.position.commit_index < self._catch_up_index:
-            return f"replicating the log up to commit_index={self._catch_up_index}"
+            # If the majority lost entries, its log may never reach that index.
+            loss = status.is_learner and await find_log_loss(
+                self._connect_to_quorum(peers), self.report, peers
+            )
+            return loss or f"replicating the log up to commit_index={self._catch_up_index}"
         while not self._is_identity_adopted:
             etcd = self._connect_to_quorum(peers)
             self._is_identity_adopted = await adopt_identity(etcd, self._config, status.header.member_id)

@@ -66,6 +66,24 @@ def classify_database(
     return state
 
 
+async def find_log_loss(etcd: EtcdClient, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
+    """Archives hold only committed entries, so a log that ends before one of them has lost some.
+
+    That also exposes damage on which a majority agrees, because it spread through a snapshot.
+    """
+    archived_index, name = max((r.archive.head_index if r.archive else 0, r.name) for r in (own, *peers))
+    log = CommitLog(etcd)
+    if await etcd.confirm_revision(_TIMEOUT_SECONDS) == _EMPTY_REVISION:
+        await log.initialize(archived_index)
+    head_index = await log.read_head()
+    if archived_index <= head_index:
+        return ""
+    return (
+        f"the log ends at head_index={head_index}, but the archive of {name} has "
+        f"head_index={archived_index}; restore the cluster from that archive (docs/recovery.md)"
+    )
+
+
 class DatabaseVerifier:
     """Holds the state of the running etcd process, and opens the gate only while that is `VERIFIED`."""
 
@@ -98,7 +116,7 @@ class DatabaseVerifier:
             if (
                 state is DatabaseState.VERIFIED
                 and not is_verified
-                and (loss := await self._find_loss(own, peers))
+                and (loss := await find_log_loss(self._etcd, own, peers))
             ):
                 self.set_state(DatabaseState.BEHIND_ARCHIVE)
                 return loss
@@ -134,23 +152,6 @@ class DatabaseVerifier:
             if agrees is not None
         ]
         return classify_database(self.state, comparisons, self._config.majority_count)
-
-    async def _find_loss(self, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
-        """Archives hold only committed entries, so a log that ends before one of them has lost some.
-
-        That also exposes damage on which a majority agrees, because it spread through a snapshot.
-        """
-        archived_index, name = max((r.archive.head_index if r.archive else 0, r.name) for r in (own, *peers))
-        log = CommitLog(self._etcd)
-        if await self._etcd.confirm_revision(_TIMEOUT_SECONDS) == _EMPTY_REVISION:
-            await log.initialize(archived_index)
-        head_index = await log.read_head()
-        if archived_index <= head_index:
-            return ""
-        return (
-            f"the log ends at head_index={head_index}, but the archive of {name} has "
-            f"head_index={archived_index}; restore the cluster from that archive (docs/recovery.md)"
-        )
 
     async def _transfer_leadership(self, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> None:
         """A leader sends its database to any member that lags, so a damaged one must not lead."""
