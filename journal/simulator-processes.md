@@ -58,6 +58,15 @@ The patch has corrective batches of 4 members, draws the check's seeds first, an
 results, which were being measured by then, and a replica would pay the overhead of eight batches after each close. Reordering the same draws recovered over half of its gain.
 A first version of the patch failed `test_default_step_size_is_stable_at_a_long_lag_and_a_high_curvature`. So did the unchanged learner, with 4 of 6 other fleet seeds.
 
+The final learner has 256 members. With it, `4dcac8c` runs all of `murrow.toml` at 84, and its first hour at 78 (78 to 79), against 0.5.0's 51 (46 to 54).
+Only one of those five runs of 0.5.0, at 54, was on the same host.
+
+## The roofline
+
+One row through the 448 x 448 layer is 0.40 MFLOP. A round has about 210,000 such rows: 74,000 for the fleet's gradients, 74,000 for the simulator's,
+18,000 for the corrective steps, 22,000 for the check and the displacements, 15,000 for the metric and 12,000 for the evaluation. The last three are estimates.
+The Fisher matrix adds 2 GFLOP. At the [52 GFLOP/s of a core whose sibling is busy](simulator-pipeline.md), 32 cores need 52 ms, which is 580 times real time.
+
 ## What is left
 
 With the patch, the fleet's path took 151 ms: 25 for the agents, 70 for the due gradients, 30 for two submissions and 18 for the attack. Then came 24 ms for the aggregate,
@@ -69,3 +78,4 @@ step that makes batches of one member efficient.
 
 One run took 1.12 s. The norms were computed in one thread, the second covariance faulted in a new 300 MB matrix, and each task of a thread had two rows.
 With all three changed, and identical errors, it took 0.94, 1.01 and 0.95 s.
+Those four runs were confined to 8 virtual cores. Unconfined, it took 0.86, 0.97 and 0.79 s.
