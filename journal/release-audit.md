@@ -129,6 +129,21 @@ When replica 2 lost its disk 40 s later, a majority of disks was gone, and the c
 | Send an earlier release the file with format 2 in its header | Not tried. It would hold entries that it cannot read |
 | Refuse the file unless the request states a sufficient format | Chosen. Both earlier releases catch an HTTP error, ask the next peer, and at last apply the entries. On one machine, both recovered with two upgraded peers |
 
+## Second run, on `80ad824`
+
+The schedule and the seed were the same, and `docs/promises.md` has the figures. Both upgrading clusters survived every fault.
+
+- The machine with the fleets of `evasive_costliest_episodes` and `huge_noise` was lost with its histories, for an unknown reason. Only the first run covers those two.
+- Every wrong permission went to a revoked hostile client, in a reply without a policy part, before the last earlier replica stopped at 300 s.
+  A history does not name the replica that answered, so only that timing and the new cluster's clean record attribute them to the earlier releases.
+- `fleetgrad check` found 7 and 23 of them, where `permissions.py` found 8 and 31. Without the early `MALFORMED` outcomes, `checker.py` finds nothing.
+- `rollout set` was refused five times while a replica ran 0.4.0, which has no rollout. The fleet of 0.4.0 again could not write its final report.
+- In the new cluster, agents obeyed 8,035 stops. 198 leases ended by expiry or a restart.
+- With a majority running, the longest outage after a moved partition was 4 s, and 9 s in the first run. Service returned within 5 s of restarting all replicas.
+- Without ranges, the learner's check has a wider tolerance. That probably explains why both runs paused below version 0. It is not fixed.
+
+Later commits changed the supervisor and the attacks, and were not audited on separate machines.
+
 ## Other checks
 
 - The programs of the two earlier manuals ran, with their examples' scenarios and plug-ins. The OCHRE examples were not run.
