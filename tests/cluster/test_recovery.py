@@ -21,6 +21,7 @@ from fleetgrad.deployment.creation import move_replica
 from fleetgrad.deployment.launcher import get_log_path
 from fleetgrad.server.connections import create_session
 from fleetgrad.server.supervisor.etcd_command import build_etcd_command
+from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.server.supervisor.membership import format_peer_url
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole
 from fleetgrad.storage.archive import Archive
@@ -445,7 +446,7 @@ def test_full_disk_stops_one_replica_until_space_returns(tmp_path):
 
 
 @pytest.mark.fault
-@pytest.mark.parametrize("extra_entry_count", [0, 40])
+@pytest.mark.parametrize("extra_entry_count", [0, 100])
 def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archive(cluster, extra_entry_count):
     cluster.kill_replicas(B, C)
     for name in (B, C):
@@ -453,6 +454,10 @@ def test_undetectable_rollback_of_a_majority_is_reported_by_the_surviving_archiv
     cluster.start_replicas(B, C)
     cluster.assert_recovered()
     cluster.commit_entries(extra_entry_count)
+    markers = MarkerStore(cluster.configs[A])
+    wait_until(
+        lambda: any(p.commit_index >= extra_entry_count for p in markers.load_marker().progress.values())
+    )
     cluster.kill_replicas(A, B, C)
     for name in (B, C):
         cluster.restore_disk(name)
