@@ -82,8 +82,6 @@ class MemberGradient(NamedTuple):
     deltas: list[FloatArray]
     returns: FloatArray
     """The undiscounted return of each episode."""
-    scale: float
-    """The factor that undoes the per-agent normalization."""
 
     def project(self, basis: BlockBasis, block_indexes: Sequence[int]) -> FloatArray:
         """Return the gradient in each block, with shape (blocks, block_size).
@@ -168,13 +166,11 @@ def estimate_gradients(
         )
         for episodes, terms in zip(trajectories.split_members(len(members)), member_terms, strict=True):
             weights = terms.weights / episode_count  # the gradient of the mean return, in reward units
-            scale = float(np.linalg.norm(weights))
-            weights /= scale or 1.0  # the per-agent normalization
+            weights /= float(np.linalg.norm(weights)) or 1.0  # the per-agent normalization
             yield MemberGradient(
                 episodes.list_active_activations()[:-1],
                 _sum_weighted_deltas(weights.astype(np.float32), terms.deltas),
                 episodes.rewards.sum(axis=1),
-                scale,
             )
 
 
