@@ -237,3 +237,13 @@ def test_steps_on_a_quadratic_meet_the_rate_and_reach_its_optimum(attack):
         assert gain >= step_size * (squared_norms[-1] - squared_errors[-1]) / 2 - 1e-7
     assert np.mean(squared_norms) <= np.mean(squared_errors) + 0.4**2 / (40 * step_size)
     assert np.linalg.norm(position) < 0.1
+
+
+@pytest.mark.parametrize("adversary_count", [2, 3])
+def test_coalition_of_the_adversary_bound_is_found_among_ten_rows(adversary_count):
+    rows = draw_rows(10)
+    rows[:adversary_count] = 0.5 * rows[:adversary_count] - 0.8 * AXES[50]
+    basis, scales = WeightingBasis(AXES[:0], 0 * AXES[:1], adversary_count), 1 / compute_row_norms(rows)
+    weights = aggregate_rows(rows, scales, basis, np.random.default_rng(0)).weights
+    assert weights[:adversary_count].max() < 0.5
+    assert weights[adversary_count:].min() == 1

@@ -7,7 +7,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.covariance import Covariance
 
-_USUAL_MAX_FRACTION = 0.28
+_USUAL_FRACTION = 0.2
 _SEARCH_COUNT = 3
 """The search for one fraction finds groups of 0.7 to 1.4 times that size. Each has half the previous one."""
 _MIN_GAP = 0.18
@@ -52,7 +52,7 @@ def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fracti
     predictor = (hat_matrix - np.diag(leverages)) / (1 - leverages)[:, None]
     starts = np.hstack([covariance.row_axes[:, -_START_AXIS_COUNT:], start_scores])
     coalitions = []
-    for fraction in min(max(max_fraction, _USUAL_MAX_FRACTION), 0.5) / 1.4 / 2 ** np.arange(_SEARCH_COUNT):
+    for fraction in max(min(max_fraction, 0.5) / 1.4, _USUAL_FRACTION) / 2 ** np.arange(_SEARCH_COUNT):
         scores, boundary = np.hstack([starts, -starts]), int((1 - fraction) * len(starts))
         for _ in range(_ITERATIONS):
             labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(fraction)
