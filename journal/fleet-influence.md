@@ -94,6 +94,14 @@ The members' ridge matters for a reason that we first overlooked. Shrinkage caps
 Votes raise the honest gain on `murrow.toml` by 0.02 and `inventory` under attack by up to 0.6, and cost the rarest type. We chose **0.01, 4 and 0.25, with half of the members retained**, by extrapolating from the last three rows towards the margin.
 The release's matrix was the first run of exactly these values. Every setting that corrects wrong ranges better also lets adversaries do more, so the goals for shifted ranges and for `inventory` conflict with that for the worst type.
 
+## 6. What the release's matrix showed
+
+`docs/results.md` has the figures. The margin held on `year.toml` and missed elsewhere:
+
+- `murrow.toml` reached -2.673 against a goal of -2.67. Gains of 0.1, 2 and 0.02 reached -2.665, but similar ones lost over half of the workshops' gain.
+- `homes.toml` kept 0.78. Its gain is under half of `year.toml`'s, and the learner's simulator lacks its cycling equipment. We had tuned nothing on it.
+- `inventory` kept 0.77 of the gain that it has without ranges. **Wrong guess, again:** that our two attacks were its worst. We had tuned on them to about 0.89, and never on `graded_descent`.
+
 ## Untried
 
 - Retained members seem to raise the drift limits, so take those limits from new members only, or weight the votes.

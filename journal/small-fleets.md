@@ -12,3 +12,21 @@ The three identical rows outweigh the mean of seven noisy ones, and the coalitio
 | **Search up to the bound** | 1,019 | 1,054 |
 
 Either change is enough for this scenario. The second matters for tasks without ranges.
+
+## What following the bound cost
+
+We compared tasks without ranges with release 0.5.0 on equal seeds, and found two regressions.
+
+Pendulum with two of ten agents flipping signs fell from a median of -179 to -246 over ten seeds. The cause was rounding: 0.28 / 1.4 is slightly above 0.2, so the search labelled three rows of ten and not two.
+With that corrected, four seeds gave -147 to -214.
+
+The other remains. A usual round of `inventory` has a bound of 30%, so its searches also moved. Its gains after 3 hours, on three seeds:
+
+| | `harm_rarest_group` | `group_reversal` |
+|---|---|---|
+| Release 0.5.0 | 13.1 to 13.3 | 13.1 to 13.4 |
+| **Searches scaled to the bound** | 12.3 to 12.7 | 12.6 to 13.4 |
+| The fixed searches, with the rounding error | 12.3 to 12.9 | 8.3 to 12.8 |
+| Both sets of searches, after 1 hour | 11.9 to 12.9 | 11.5 to 13.8 |
+
+After 1 hour on other seeds, the fixed searches did restore `harm_rarest_group` (13.0 to 13.4). The next thing to try is to scale the searches only in rounds of a few dozen rows, now that the rounding is right.
