@@ -96,6 +96,9 @@ Polars now converts each reading as if any mark were a decimal point. Rows with 
 
 The machine was shared, and Polars' own time varied from 0.4 to 0.8 s.
 
+On an idle machine, with each reading in a new process, the reader takes 2.0 to 3.2 times Polars' time on that file (median 2.5, nine runs), and
+3.3 to 4.1 times on 58 million rows (three runs). **The limit of 3 is missed at 20,000 meters.** A busy machine had hidden that, because it slowed Polars more than the report.
+
 **Polars aborts** when an allocation fails, and with 32 threads it exceeded 8 GB of address space on a 290 MB file. The reader now runs in a
 child process with at most four threads and one malloc arena. That file then needs under 2 GB, and a failure is an ordinary error. It costs about 0.6 s.
 
