@@ -9,7 +9,7 @@ from collections import defaultdict
 from typing import Any
 
 from fleetgrad.bench.simulate import run_simulate_benchmark
-from fleetgrad.learning import learner, reference
+from fleetgrad.learning import learner, modes, reference
 from fleetgrad.learning.states import States
 from fleetgrad.simulation import virtual
 from fleetgrad.simulation.learner_host import LearnerHost, LearnerRuntime
@@ -31,7 +31,8 @@ PHASES = {
     LearnerHost: ["prepare_step", "compute_step"],
     learner.NaturalGradientLearner: ["prepare_step", "_choose_distance"],
     learner: ["aggregate_rows", "limit_step"],
-    reference: ["States", "create_metric", "compute_displacements", "TrustedStep"],
+    reference: ["States", "create_metric", "compute_displacements"],
+    modes: ["TrustedStep"],
     States: ["compute_fisher"],
     ParallelSimulator: ["sample_observations", "_receive_results"],
 }

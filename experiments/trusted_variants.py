@@ -13,7 +13,7 @@ import numpy as np
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.estimation.trajectories import collect_trajectories
-from fleetgrad.learning import learner
+from fleetgrad.learning import learner, modes
 from fleetgrad.learning.defence.displacements import get_anchor_version
 from fleetgrad.learning.optimizer import member_selection
 from fleetgrad.learning.reference import Reference
@@ -32,12 +32,12 @@ class RegretReference(Reference):
         best = np.max(list(map(self.compute_returns, anchors)), axis=0)
         losses = 2 * (best - self.compute_returns(version)) / (np.abs(best) + np.abs(best).mean())
         regrets = np.clip(losses - 0.05, 0, 1)
-        self.trusted_step.direction += 3 * regrets @ self.simulator_rows / len(regrets)
+        self.step_rule.direction += 3 * regrets @ self.simulator_rows / len(regrets)
         averages = (
             0.8 * np.append(self.average_regrets, regrets[len(self.average_regrets) :] / 2) + 0.2 * regrets
         )
         selected = np.argsort(-averages)[: len(averages) // 4]
-        learner.select_members = lambda *_: selected
+        modes.select_members = lambda *_: selected
         RegretReference.average_regrets = averages[selected]
 
     def compute_returns(self, version):
@@ -53,7 +53,7 @@ class VoteReference(Reference):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         rows = self.simulator_rows
-        self.trusted_step._fleet_gain.scale_vector = lambda vector: (
+        self.step_rule._fleet_gain.scale_vector = lambda vector: (
             0.1 * vector + np.clip(25 * rows @ vector, -1, 1) @ rows / len(rows)
         )
 

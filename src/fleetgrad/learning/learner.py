@@ -5,23 +5,23 @@ from dataclasses import replace
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.arrays import FloatArray, IntArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.block_advice import advise_smaller_blocks
 from fleetgrad.learning.defence.aggregate import (
+    Aggregate,
     WeightingBasis,
     aggregate_rows,
     compute_unit_scales,
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
-from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS, is_simulator_contradicted
+from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
-from fleetgrad.learning.optimizer.member_selection import select_members
-from fleetgrad.learning.optimizer.state import encode_optimizer_state
+from fleetgrad.learning.optimizer.state import OptimizerState, encode_optimizer_state
 from fleetgrad.learning.optimizer.trust_region import limit_step
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.simulator import Simulator
@@ -33,8 +33,6 @@ _MAX_ZERO_SCORE = 1e-6
 """An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
 _FULL_STEP_ROW_COUNT = 100
 """A smaller round takes a shorter step, so that the step has no more sampling noise."""
-_TRUSTED_DECAY_RATIO = 2
-"""A trusted step has half the gain of the fleet's own, so late steps then have the same length."""
 _MAX_VOTER_COUNT = 256
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
@@ -67,28 +65,21 @@ class NaturalGradientLearner:
         self.get_reference(context)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
-        config, reference = self._config, self.get_reference(context)
+        reference = self.get_reference(context)
         result = StepResult(np.ones(len(batch.gradients), bool), np.zeros(batch.gradients.shape[1], np.int32))
         if isinstance(reference, str):
             return replace(result, pause_reason=f"simulator fault: {reference}")
-        state, rows = reference.check.state, reference.metric.whiten_gradients(batch.gradients)
+        rows, member_rows = reference.metric.whiten_gradients(batch.gradients), reference.simulator_rows
         scores = compute_row_norms(batch.gradients) / np.float32(reference.norm_bound)
         if self._is_defended:
             # `norm_bound` is that of a simulator member, and an agent with more episodes has longer rows.
             ratios = scores / max(self._simulator.signal_ratio, 1)
             result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios)
-            result = replace(result, rows=rows, simulator_rows=reference.simulator_rows)
-            scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
+            result = replace(result, rows=rows, simulator_rows=member_rows)
             if reference.check.requires_rollback(context.parent_version):
                 return _create_rollback(reference, result)
-            # A loss that has begun is never excused, nor is any loss on a trusted simulator.
-            is_excusable = state.trusted_version == context.parent_version and not self._simulator.is_trusted
-            if is_excusable and is_simulator_contradicted(rows, scales, reference.simulator_rows):
-                version = context.parent_version + 1
-                state = state._replace(trusted_version=version, safe_version=version)
-            weighting_basis = WeightingBasis(
-                reference.displacements, reference.simulator_rows, batch.adversary_bound
-            )
+            scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
+            weighting_basis = WeightingBasis(reference.displacements, member_rows, batch.adversary_bound)
         else:  # one scale for all rows, so that their mean is the plain one
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, weighting_basis = scale * (scores > _MAX_ZERO_SCORE), None
@@ -96,39 +87,59 @@ class NaturalGradientLearner:
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
-        decay_versions = config.step_decay_versions * (_TRUSTED_DECAY_RATIO if reference.trusted_step else 1)
-        decay = 1 / (1 + state.step_index / decay_versions)
-        full_step_size = config.step_size * max(decay, config.min_step_fraction)
-        step_size = config.fleet_weight * full_step_size * min(len(rows) / _FULL_STEP_ROW_COUNT, 1) ** 0.5
-        # A minority cannot move the median of the declared versions out of the honest range.
-        base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
-        step_size /= 1 + _MIN_CURVATURE * step_size * (context.parent_version - base_version)
-        base_parameters = reference.get_parameters(base_version)
-        direction = aggregate.direction
-        if reference.trusted_step:
-            proposal = reference.trusted_step.add_fleet_step(direction, step_size, full_step_size)
-        else:
-            proposal = Proposal(direction, step_size, float(aggregate.mean @ direction), direction)
-        distance = self._choose_distance(reference, proposal, base_parameters)
-        values = reference.metric.unwhiten_step(distance * proposal.direction)
-        delta, divergence = limit_step(config, reference, base_parameters, values, rng)
+        delta, distance, divergence = self._compute_delta(reference, batch, aggregate, rng)
         sample = rng.permutation(np.flatnonzero(scales))[:_MAX_VOTER_COUNT]
-        unit_rows, retained_members = rows[sample] * scales[sample, None], []
-        if reference.trusted_step and config.fleet_weight and len(sample):
-            selected = select_members(unit_rows, reference.simulator_rows)
-            retained_members = reference.member_indexes[selected].tolist()
-        state = state._replace(step_index=state.step_index + 1, retained_members=tuple(retained_members))
+        voter_rows = rows[sample] * scales[sample, None]
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
             "coalition_fraction": aggregate.coalition_fraction,
             "simulator_fall": reference.check.loss_ratio,
             "loss_bound": reference.check.loss_bound,
-            "separability": compute_separability(unit_rows, reference.simulator_rows),
+            "separability": compute_separability(voter_rows, member_rows),
             "step_size": distance,
             "divergence": divergence,
         }
-        optimizer_state = encode_optimizer_state(state)
+        optimizer_state = encode_optimizer_state(self._advance_state(reference, rows, scales, voter_rows))
         return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
+
+    def _compute_delta(
+        self, reference: Reference, batch: GradientBatch, aggregate: Aggregate, rng: np.random.Generator
+    ) -> tuple[IntArray, float, float]:
+        """Return the step in lattice units, its step size, and its divergence."""
+        # A minority cannot move the median of the declared versions out of the honest range.
+        base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
+        base_parameters = reference.get_parameters(base_version)
+        step_sizes = self._compute_step_sizes(reference, len(batch.base_versions), base_version)
+        proposal = reference.step_rule.propose_step(aggregate, *step_sizes)
+        distance = self._choose_distance(reference, proposal, base_parameters)
+        values = reference.metric.unwhiten_step(distance * proposal.direction)
+        delta, divergence = limit_step(self._config, reference, base_parameters, values, rng)
+        return delta, distance, divergence
+
+    def _compute_step_sizes(
+        self, reference: Reference, row_count: int, base_version: int
+    ) -> tuple[float, float]:
+        """Return the step size of the fleet's part, and the full step size."""
+        config = self._config
+        decay_versions = config.step_decay_versions * self._simulator.mode.decay_ratio
+        decay = 1 / (1 + reference.check.state.step_index / decay_versions)
+        step_size = config.step_size * max(decay, config.min_step_fraction)
+        fleet_step_size = config.fleet_weight * step_size * min(row_count / _FULL_STEP_ROW_COUNT, 1) ** 0.5
+        lag = reference.context.parent_version - base_version
+        return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
+
+    def _advance_state(
+        self, reference: Reference, rows: FloatArray, scales: FloatArray, voter_rows: FloatArray
+    ) -> OptimizerState:
+        state, version, mode = reference.check.state, reference.context.parent_version, self._simulator.mode
+        # A loss that has begun is never excused.
+        if state.trusted_version == version and mode.is_loss_excused(rows, scales, reference.simulator_rows):
+            state = state._replace(trusted_version=version + 1, safe_version=version + 1)
+        retained_members = []
+        if self._config.fleet_weight and len(voter_rows):
+            selected = mode.select_members(voter_rows, reference.simulator_rows)
+            retained_members = reference.member_indexes[selected].tolist()
+        return state._replace(step_index=state.step_index + 1, retained_members=tuple(retained_members))
 
     def _choose_distance(
         self, reference: Reference, proposal: Proposal, base_parameters: FloatArray

@@ -7,23 +7,20 @@ import numpy as np
 from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.defence.aggregate import compute_unit_scales
-from fleetgrad.learning.defence.concentration import compute_norm_bound
 from fleetgrad.learning.defence.displacements import compute_displacements, list_anchors
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
+from fleetgrad.learning.modes import CheckPlan
 from fleetgrad.learning.optimizer.metric import create_metric
-from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state
-from fleetgrad.learning.optimizer.trusted_step import TrustedStep
+from fleetgrad.learning.optimizer.state import decode_optimizer_state
 from fleetgrad.learning.simulator import GradientCall, MemberBatch, Simulator
 from fleetgrad.learning.states import States
-from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.quantizer import get_relative_noise
 
 _COMPARED_STATE_COUNT = 512
 """Policies are compared on this many of the states."""
 _CORRECTIVE_BATCH_COUNT = 2
 """These batches run again after the close, to measure how the gradient changes along a step."""
-_CHECK_BATCH_COUNT = 2
 
 
 class Reference:
@@ -34,64 +31,49 @@ class Reference:
 
     def __init__(self, config: LearningConfig, simulator: Simulator, context: StepContext, seed: int) -> None:
         self.context, self.basis, self._simulator = context, simulator.basis, simulator
-        spec, version = self.basis.spec, context.parent_version
+        version, mode = context.parent_version, simulator.mode
         rng = np.random.default_rng([seed, version])
         state = decode_optimizer_state(context.optimizer_state, version)
-        self.parameters = self.get_parameters(version)
-        # These episodes serve several versions, so that the anchors' results are cached.
-        self._episode_seed = int(
-            np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63)
+        parent, first, trusted = map(
+            context.history.get_coefficients, (version, state.first_version, state.trusted_version)
         )
+        anchors = list_anchors(context, state.first_version)
+        self.parameters = simulator.get_parameters(parent)
+        # These episodes serve several versions, so that the anchors' results are cached.
+        episode_seed = int(np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63))
 
         self._batches = simulator.draw_batches(state.retained_members, rng)
         self.member_indexes = np.concatenate([batch.member_indexes for batch in self._batches])
-        policies = [context.history.get_coefficients(version), *list_anchors(context, state.first_version)]
         simulator.prefetch_results(
             self._list_gradient_calls(self.parameters, self._batches),
-            [(policy, self._episode_seed) for policy in policies],
+            [(policy, episode_seed) for policy in (parent, *anchors)],
         )
 
         observations = simulator.sample_observations(self.parameters, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
         self.states = states.select_first(_COMPARED_STATE_COUNT)
-        displacements = compute_displacements(
-            simulator, context, state.first_version, self.states, self._episode_seed, rng
-        )
+        displacements = compute_displacements(simulator, parent, anchors, self.states, episode_seed, rng)
         gradients = self._estimate_gradients(self.parameters, self._batches)
         norms = compute_row_norms(gradients)
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
-        self.norm_bound = compute_norm_bound(
-            second_moment, norms if simulator.is_trusted else norms[:0], config.false_rejection_probability
-        )
+        self.norm_bound = mode.compute_norm_bound(second_moment, norms, config.false_rejection_probability)
 
-        check_policies, check_seeds = self._plan_check(state, rng)
-        check_calls = list(product(check_policies, check_seeds))
+        check_plan = mode.plan_check(CheckPlan([parent, first, trusted], [episode_seed]), rng)
+        check_calls = list(product(check_plan.policies, check_plan.seeds))
         # If most agents used the previous version, the corrective steps need its gradients too.
         previous_parameters = self.get_parameters(max(version - 1, state.first_version))
         simulator.prefetch_results(
             self._list_gradient_calls(previous_parameters, self._batches[:_CORRECTIVE_BATCH_COUNT]),
             check_calls,
         )
-        self.metric = create_metric(states.compute_fisher(), config.damping, get_relative_noise(spec))
+        noise = get_relative_noise(self.basis.spec)
+        self.metric = create_metric(states.compute_fisher(), config.damping, noise)
         self.displacements = self.metric.whiten_gradients(displacements)
         self.simulator_rows = self._convert_to_rows(gradients)
-        self.trusted_step = TrustedStep(self.simulator_rows, self.metric) if simulator.is_trusted else None
+        self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
         returns = [simulator.get_episodes(*call).returns for call in check_calls]
-        self.check = check_version(state, version, np.reshape(returns, (len(check_policies), -1)))
-
-    def _plan_check(
-        self, state: OptimizerState, rng: np.random.Generator
-    ) -> tuple[list[Coefficients], list[int]]:
-        """Return the policies and seeds for `check_version`. Only new episodes give a valid bound."""
-        versions = (self.context.parent_version, state.first_version, state.trusted_version)
-        policies = parent, _, trusted = list(map(self.context.history.get_coefficients, versions))
-        if self._simulator.is_trusted:
-            seeds = rng.integers(2**63, size=_CHECK_BATCH_COUNT).tolist()
-        else:
-            seeds = [self._episode_seed]
-            policies.append(trusted.add_deltas(trusted.compute_deltas_from(parent)))
-        return policies, seeds
+        self.check = check_version(state, version, np.reshape(returns, (len(check_plan.policies), -1)))
 
     def get_parameters(self, version: int) -> FloatArray:
         return self._simulator.get_parameters(self.context.history.get_coefficients(version))

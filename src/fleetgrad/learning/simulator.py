@@ -8,24 +8,22 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.envs.ranges import get_simulator_ranges
 from fleetgrad.envs.task import Task
 from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
+from fleetgrad.learning.modes import choose_mode
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 
 _STATE_COUNT = 2048
+_MIN_STATE_EPISODE_COUNT = 8
 _STEP_COUNT = 3072
-"""Of the episodes behind one set of gradients or returns."""
-_TRUSTED_STEP_COUNT = 24_576
-"""Of the episodes behind a trusted step."""
+"""Of the episodes behind one set of returns."""
 _PERTURBATION_PERIOD = 4
 """One state in this many gets unit noise, so that the metric covers states which the simulator lacks."""
-_MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 8, 128
-_MIN_TRUSTED_MEMBER_COUNT, _MAX_TRUSTED_MEMBER_COUNT = 8, 256
+_MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 32, 128
 _EPISODES_PER_MEMBER = 4
 _MEMBERS_PER_BATCH = 16
 _CACHED_VERSION_COUNT = 16
@@ -54,20 +52,16 @@ EpisodeCall = tuple[Coefficients, int]
 class Simulator:
     def __init__(self, config: LearningConfig, basis: BlockBasis, task: Task) -> None:
         self._config, self.basis, self._task = config, basis, get_training_task(task)
-        self.is_trusted = bool(
-            get_simulator_ranges(task) and config.corrective_steps and config.algorithm == "default"
+        self.mode = choose_mode(config, task)
+        step_count, min_count, max_count = self.mode.member_budget
+        self.member_count = min(
+            max(step_count // (_EPISODES_PER_MEMBER * task.horizon), min_count), max_count
         )
-        """True if its gradients may move the policy. Otherwise they can only shorten the fleet's step."""
-        episode_count = min(max(_STEP_COUNT // task.horizon, _MIN_EPISODE_COUNT), _MAX_EPISODE_COUNT)
-        self.member_count = episode_count // _EPISODES_PER_MEMBER
-        if self.is_trusted:
-            member_count = _TRUSTED_STEP_COUNT // (_EPISODES_PER_MEMBER * task.horizon)
-            self.member_count = min(max(member_count, _MIN_TRUSTED_MEMBER_COUNT), _MAX_TRUSTED_MEMBER_COUNT)
         self.signal_ratio: float = (config.episodes_per_gradient / _EPISODES_PER_MEMBER) ** 0.5
         """The mean of an agent's normalized gradient over that of a member here, which has other episodes."""
         self.get_parameters = lru_cache(_CACHED_VERSION_COUNT)(basis.reconstruct)
+        episode_count = min(max(_STEP_COUNT // task.horizon, _MIN_EPISODE_COUNT), _MAX_EPISODE_COUNT)
         # A cached method would form a reference cycle, and keep the memory of every earlier job.
-        episode_count = max(episode_count, 4 * _MIN_EPISODE_COUNT)
         self._get_episodes = lru_cache(_CACHED_VERSION_COUNT)(
             partial(_sample_episodes, basis.spec, self._task, self.get_parameters, episode_count)
         )
@@ -88,7 +82,7 @@ class Simulator:
         batches: list[FloatArray] = []
         state_count, episode_length = 0, float(self._task.horizon)
         while state_count < _STATE_COUNT // 2:
-            member_count = max(int((_STATE_COUNT - state_count) / episode_length), _MIN_EPISODE_COUNT)
+            member_count = max(int((_STATE_COUNT - state_count) / episode_length), _MIN_STATE_EPISODE_COUNT)
             members = rng.integers(2**31, size=member_count)
             episodes = collect_trajectories(
                 self.basis.spec, parameters, self._task, members, rng, episode_count=1, population="simulator"

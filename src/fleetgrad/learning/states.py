@@ -19,7 +19,7 @@ class States:
         observations: FloatArray,
         rng: np.random.Generator,
     ) -> None:
-        self._basis, self._block_index, self.parameters = basis, block_index, parameters
+        self._basis, self.block_index, self.parameters = basis, block_index, parameters
         self._head = create_head(basis.spec)
         self._activations = compute_activations(split_layers(basis.spec, parameters), observations)
         self.outputs = self._activations[-1]
@@ -58,4 +58,4 @@ class States:
 
     def _project_output_gradients(self, gradients: FloatArray) -> FloatArray:
         deltas = backpropagate(split_layers(self._basis.spec, self.parameters), self._activations, gradients)
-        return self._basis.project_samples(self._activations, deltas, self._block_index)
+        return self._basis.project_samples(self._activations, deltas, self.block_index)

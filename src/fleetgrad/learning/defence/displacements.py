@@ -26,24 +26,23 @@ def list_anchors(context: StepContext, first_version: int) -> list[Coefficients]
 
 def compute_displacements(
     simulator: Simulator,
-    context: StepContext,
-    first_version: int,
+    parent: Coefficients,
+    anchors: list[Coefficients],
     states: States,
     episode_seed: int,
     rng: np.random.Generator,
 ) -> FloatArray:
-    """Return, one per row, the gradients that would continue the change since some earlier versions.
+    """Return, one per row, the gradients that would continue the change since each of `anchors`.
 
-    If some simulator episodes have lost return since such an anchor version, a last row has the change in
+    If some simulator episodes have lost return since an anchor, a last row has the change in
     only their states, which gains elsewhere would hide.
     """
-    anchors = list_anchors(context, first_version)
 
     def compute_anchor_outputs(states: States) -> FloatArray:
         return np.array([states.compute_outputs(simulator.get_parameters(anchor)) for anchor in anchors])
 
     displacements = states.compute_displacements(compute_anchor_outputs(states))
-    episodes = simulator.get_episodes(context.history.get_coefficients(context.parent_version), episode_seed)
+    episodes = simulator.get_episodes(parent, episode_seed)
     losses = (
         np.array([simulator.get_episodes(anchor, episode_seed).returns for anchor in anchors])
         - episodes.returns
@@ -54,7 +53,7 @@ def compute_displacements(
         return displacements
     selected = rng.choice(len(weights), _REGRESSED_STATE_COUNT, p=weights / weights.sum())
     regressed = States(
-        simulator.basis, context.block_index, states.parameters, episodes.observations[selected], rng
+        simulator.basis, states.block_index, states.parameters, episodes.observations[selected], rng
     )
     best_anchors = losses.argmax(axis=0)[episodes.episode_indexes[selected]]
     best_outputs = compute_anchor_outputs(regressed)[best_anchors, np.arange(_REGRESSED_STATE_COUNT)]

@@ -1,6 +1,7 @@
 """The corrective step on a simulator that covers the fleet. No agent can predict its draws."""
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.learning.defence.aggregate import Aggregate
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.influence import FleetGain
 from fleetgrad.learning.optimizer.corrective import Proposal
@@ -19,11 +20,9 @@ class TrustedStep:
         self._covariance, self._fleet_gain = Covariance(member_rows - mean), FleetGain(metric)
         self.direction = SIMULATOR_GAIN * self._covariance.shrink_vector(mean, _SIMULATOR_RIDGE)
 
-    def add_fleet_step(
-        self, fleet_direction: FloatArray, fleet_step_size: float, step_size: float
-    ) -> Proposal:
+    def propose_step(self, aggregate: Aggregate, fleet_step_size: float, step_size: float) -> Proposal:
         ratio = fleet_step_size / step_size
-        direction = self.direction + ratio * self._fleet_gain.bound_direction(fleet_direction)
+        direction = self.direction + ratio * self._fleet_gain.bound_direction(aggregate.direction)
         # The members' covariance stands in for that of the fleet.
         sensitivity = ratio * self._covariance.shrink_vector(self._fleet_gain.scale_vector(direction))
         sensitivity += SIMULATOR_GAIN * self._covariance.shrink_vector(direction, _SIMULATOR_RIDGE)
