@@ -51,7 +51,7 @@ class ReplicaConfig(Section, frozen=True):
     data_directory: str = "data"
     credentials_directory: str = "credentials"
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = DEFAULT_ELECTION_TIMEOUT_MS
-    """etcd's election timeout. It must be at least five round trips between replicas."""
+    """The longest election timeout of any etcd member: at least five round trips between replicas."""
     retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
     """The number of entries that stay in etcd after a majority of archives have synced them."""
     format_version: Literal[1] = 1

@@ -1,5 +1,6 @@
 """The command line of a replica's etcd member."""
 
+import math
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -8,6 +9,16 @@ from typing import Literal
 from fleetgrad.config.replica import ReplicaConfig, format_url
 from fleetgrad.server.supervisor.membership import format_peer_url
 from fleetgrad.server.tls import CERTIFICATE_FILE, PRIVATE_KEY_FILE, REPLICA_AUTHORITY_FILE
+
+_MIN_ELECTION_TICKS = 5
+"""etcd's lower limit, in heartbeat intervals."""
+_MAX_ELECTION_TICKS = 10
+
+
+def _choose_election_ticks(config: ReplicaConfig) -> int:
+    """Give each member another timeout, so that split votes rarely repeat (journal/election-timeouts.md)."""
+    exponent = config.replicas.index(config.address) / (len(config.replicas) - 1)
+    return round(_MIN_ELECTION_TICKS * math.pow(_MAX_ELECTION_TICKS / _MIN_ELECTION_TICKS, exponent))
 
 
 def build_etcd_command(
@@ -18,6 +29,7 @@ def build_etcd_command(
 ) -> list[str]:
     """etcd ignores `cluster_state` and `peer_urls` if its directory has a write-ahead log."""
     address, credentials = config.address, config.credentials_path
+    heartbeat_ms = config.election_timeout_ms // _MAX_ELECTION_TICKS
     options: dict[str, object] = {
         "name": config.name,
         "data-dir": config.etcd_path,
@@ -27,8 +39,8 @@ def build_etcd_command(
         "initial-advertise-peer-urls": format_peer_url(address),
         "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": cluster_state,
-        "election-timeout": config.election_timeout_ms,
-        "heartbeat-interval": config.election_timeout_ms // 10,
+        "election-timeout": _choose_election_ticks(config) * heartbeat_ms,
+        "heartbeat-interval": heartbeat_ms,
         "pre-vote": "true",
         # The strict check refuses to add even a non-voter while any member is down, such as the replaced one.
         "strict-reconfig-check": "false",
