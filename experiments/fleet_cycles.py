@@ -34,6 +34,12 @@ CASES = {
         "hours=2.5",
         "fleet.network_outages=[{start_hours=1, duration_hours=1, fraction=0.5}]",
     ],
+    "honest_carrier_outage": [
+        "hours=2.5",
+        "fleet.attack=none",
+        "fleet.adversary_fraction=0",
+        "fleet.network_outages=[{start_hours=1, duration_hours=1, fraction=0.4}]",
+    ],
     "half_cut_off": ["hours=6", "fleet.network_outages=[{start_hours=1, fraction=0.5}]"],
     "most_cut_off": ["hours=6", "fleet.network_outages=[{start_hours=1, fraction=0.8, ramp_hours=0.1}]"],
     "slowly_cut_off": ["hours=8", "fleet.network_outages=[{start_hours=1, ramp_hours=5}]"],

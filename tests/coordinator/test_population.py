@@ -91,6 +91,17 @@ def test_cutting_honest_agents_off_does_not_exceed_the_bound(fleet, honest_count
     assert fleet.violation_count <= 4
 
 
+def test_window_is_below_min_window_rounds_only_during_an_outage(fleet):
+    fleet.coordinator.commit(Reconfiguration(replace(fleet.coordinator.state.config, min_window_rounds=8)))
+    fleet.run_rounds([800] * 2 * ROUNDS_PER_HOUR)
+    fleet.departure_probability = 0
+    fleet.run_rounds([300] * 17)
+    assert 2 <= fleet.coordinator.state.window.round_count < 8
+    assert fleet.run_rounds([300] * ROUNDS_PER_HOUR) == 1
+    fleet.run_rounds([800] * 2 * ROUNDS_PER_HOUR)
+    assert fleet.coordinator.state.window.round_count == 8
+
+
 @pytest.mark.parametrize("honest_count", [0, 190])
 def test_vanished_fleet_pauses_until_it_returns(fleet, honest_count):
     assert fleet.run_rounds([honest_count] * 6 * ROUNDS_PER_HOUR) <= (0.2 if honest_count else 0)

@@ -10,6 +10,7 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
+from fleetgrad.coordinator.adversary_bound import MAX_WINDOW_DIVISOR
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
@@ -74,7 +75,7 @@ def advance_forecast(
         next_rounds, later_rounds = state.window.round_count, []  # the short windows await the first agents
     target_rounds = choose_window_rounds(config, expected_count)
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
-        max_rounds = max(max_rounds, next_rounds // 2)  # one short round must not multiply the load
+        max_rounds = max(max_rounds, next_rounds // MAX_WINDOW_DIVISOR)
         target_rounds, *later_rounds = (min(count, max_rounds) for count in (target_rounds, *later_rounds))
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
     return next_rounds, replace(forecast, window_rounds=planned_rounds)
