@@ -1,50 +1,49 @@
 """Measures the virtual-time figures of docs/agent.md, in about 2 minutes.
 
 Run it from the root of the checkout: python -m experiments.agent_links
+With the arguments MODE DELAY_SECONDS WINDOW_ROUNDS MAX_VERSION_LAG SEED, it measures only those sessions.
 """
 
-import random
+import sys
 
+from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.protocol.messages import OutcomeCode
-from tests.agent.harness import HOUR, SPEC, Controller, World
+from tests.agent.harness import HOUR, SPEC, Controller, IntermittentController, World
 from tests.agent.test_catch_up import get_update_size, wait_for_version
 
 SEEDS = range(9001, 9004)
 LOSS = 0.02
 
 
-class IntermittentController(Controller):
-    """Is online for 2 hours on average, 15% of the time, and returns with a new address."""
+class RestartingController(IntermittentController):
+    """Is switched off between its sessions."""
 
-    is_online = True
+    def reconnect_link(self):
+        self.start_agent()
+        super().reconnect_link()
 
-    def schedule_sessions(self, start_time, end_time):
-        """Return the online seconds between the two times."""
-        rng, time, online_seconds = random.Random(self.rng.random()), 0.0, 0.0
-        while time < end_time:
-            disconnect_time = time + rng.expovariate(1 / (2 * HOUR))
-            online_seconds += max(min(disconnect_time, end_time) - max(time, start_time), 0)
-            time = disconnect_time + rng.expovariate(1 / (2 * HOUR * 17 / 3))
-            self.world.schedule_event(disconnect_time, setattr, self, "is_online", False)
-            self.world.schedule_event(time, self._reconnect)
-        return online_seconds
 
-    def deliver_reply(self, addressee, datagram):
+class UnawareController(IntermittentController):
+    """Keeps its route between its sessions, so its requests are lost without an error."""
+
+    def draw_delays(self, datagram):
+        return super().draw_delays(datagram) if self.is_online else []
+
+    def _count_packet(self, datagram):
         if self.is_online:
-            super().deliver_reply(addressee, datagram)
+            super()._count_packet(datagram)
 
-    def _reconnect(self):
-        self.is_online, self.host, self._poll_time = True, self.host + "+", None
-        self._schedule_poll()
-
-    def _handle_timer(self, agent, poll_time):
-        if self.is_online:
-            super()._handle_timer(agent, poll_time)
+    _handle_timer = Controller._handle_timer
 
 
 def count_applied_since(controllers, start_version):
-    decisions = (decision for controller in controllers for decision in controller.read_decisions())
-    return sum(code == OutcomeCode.APPLIED and version > start_version for _, code, version in decisions)
+    rounds = controllers[0].world.archive.iterate_rounds(0)
+    manifests = (body.manifest for body in rounds if body.step and body.step.version > start_version)
+    agent_indexes = {controller.agent_index for controller in controllers}
+    records = (record for manifest in manifests for record in decode_manifest(manifest))
+    return sum(
+        record.code == OutcomeCode.APPLIED and record.agent_index in agent_indexes for record in records
+    )
 
 
 def measure_catch_up(delay_seconds, byte_budget, seed):
@@ -81,21 +80,32 @@ def measure_online_share(delay_seconds, max_version_lag):
     return round(share, 3), round(sum(controller.sum_bytes(2 * HOUR) for controller in controllers) / (8 * 5))
 
 
-def measure_intermittent_share(delay_seconds):
-    world = World(min_window_rounds=24)
+def measure_sessions(mode, delay_seconds, window_rounds, max_version_lag, seed):
+    """Return the share of windows with an applied gradient, and the mean and the highest bytes per hour."""
+    world = World(min_window_rounds=window_rounds, max_version_lag=max_version_lag)
     world.learner.max_delta = 2
-    controllers = [
-        IntermittentController(world, f"device-{i}", delay_seconds, loss=LOSS, seed=SEEDS[0])
-        for i in range(40)
-    ]
+    controller_types = {
+        "offline": IntermittentController,
+        "restart": RestartingController,
+        "silent": UnawareController,
+    }
+    options = {"loss": LOSS, "seed": seed, "get_unix_time": lambda: world.now}
+    controllers = [controller_types[mode](world, f"device-{i}", delay_seconds, **options) for i in range(40)]
     online_seconds = sum(controller.schedule_sessions(24 * HOUR, 100 * HOUR) for controller in controllers)
     world.run_for(24 * HOUR)
     start_version = world.version
     world.run_for(76 * HOUR)
-    return round(count_applied_since(controllers, start_version) / (online_seconds / 720), 3)
+    return (
+        round(count_applied_since(controllers, start_version) * 30 * window_rounds / online_seconds, 3),
+        round(sum(controller.sum_bytes(24 * HOUR) for controller in controllers) * HOUR / online_seconds),
+        max(controller.compute_max_hourly_bytes() for controller in controllers),
+    )
 
 
 def main():
+    if sys.argv[1:]:
+        print(*sys.argv[1:], *measure_sessions(sys.argv[1], *map(int, sys.argv[2:])))
+        return
     for case in [(0.5, 300_000), (600, 300_000), (0.5, 30_000)]:
         print(
             "catch-up bytes and minutes", case, [measure_catch_up(*case, seed) for seed in SEEDS], flush=True
@@ -105,7 +115,7 @@ def main():
     for case in [(0.5, 60), (2, 60), (4, 60), (10, 60), (200, 60), (600, 60), (200, 20), (300, 20)]:
         print("online share and bytes per hour", case, measure_online_share(*case), flush=True)
     for delay in (200, 600):
-        print("intermittent share", delay, measure_intermittent_share(delay), flush=True)
+        print("sessions", delay, measure_sessions("offline", delay, 24, 60, SEEDS[0]), flush=True)
 
 
 if __name__ == "__main__":

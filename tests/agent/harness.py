@@ -300,3 +300,32 @@ class Controller(AgentListener):
 
     def _count_packet(self, datagram):
         self.packets.append((self.world.now, len(datagram) + UDP_IPV4_OVERHEAD.per_datagram))
+
+
+class IntermittentController(Controller):
+    """Is online for 2 hours on average, 15% of the time, and returns with a new address."""
+
+    is_online = True
+
+    def schedule_sessions(self, start_time, end_time):
+        """Return the online seconds between the two times."""
+        rng, time, online_seconds = random.Random(self.rng.random()), 0.0, 0.0
+        while time < end_time:
+            disconnect_time = time + rng.expovariate(1 / (2 * HOUR))
+            online_seconds += max(min(disconnect_time, end_time) - max(time, start_time), 0)
+            time = disconnect_time + rng.expovariate(1 / (2 * HOUR * 17 / 3))
+            self.world.schedule_event(disconnect_time, setattr, self, "is_online", False)
+            self.world.schedule_event(time, self.reconnect_link)
+        return online_seconds
+
+    def deliver_reply(self, addressee, datagram):
+        if self.is_online:
+            super().deliver_reply(addressee, datagram)
+
+    def reconnect_link(self):
+        self.is_online, self.host, self._poll_time = True, self.host + "+", None
+        self._schedule_poll()
+
+    def _handle_timer(self, agent, poll_time):
+        if self.is_online:
+            super()._handle_timer(agent, poll_time)

@@ -55,7 +55,7 @@ def drain_submissions(world, controllers, timeout_seconds):
     world.run_until(lambda: not any(c.agent.unresolved_count for c in controllers), timeout_seconds)
 
 
-@pytest.mark.parametrize(("delay_seconds", "step_count"), [(0.5, 60), (600, 160)])
+@pytest.mark.parametrize(("delay_seconds", "step_count"), [(0.5, 60), (600, 180)])
 def test_power_cut_at_every_step_loses_no_outcome_and_applies_nothing_twice(delay_seconds, step_count):
     world = World(SMALL_SPEC)
     controllers = [

@@ -87,9 +87,7 @@ def test_changing_addresses_keep_the_share_of_slots(rebinding_seconds, delay_sec
     world.run_for(2.5 * HOUR)
     start_time = world.now
     assert measure_slot_shares(world, [controller], 4)[0] > (0.8 if delay_seconds == 600 else 0.95)
-    # A round trip that outlasts both the address and a rotation needs a chain of padded fetches.
-    needs_chain = 2 * delay_seconds > max(rebinding_seconds, 30 * rotation_versions)
-    assert controller.sum_bytes(start_time) < 4 * (61_000 if needs_chain else 50_000)
+    assert controller.sum_bytes(start_time) < 4 * 50_000
 
 
 def test_expired_cookie_is_renewed(monkeypatch):

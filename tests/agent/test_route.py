@@ -1,9 +1,11 @@
 """A replica's name may have IPv4 and IPv6 addresses, of which only some work."""
 
 import contextlib
+import errno
 import os
 import socket
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -118,3 +120,13 @@ def test_addresses_survive_a_dns_outage_and_follow_a_moved_replica(dns_records, 
         dns_records[:] = hosts
         assert choose_hosts(replica_route, b"nonce") == expected_hosts
         clock.now += 300
+
+
+def test_replica_is_unroutable_only_while_the_kernel_has_no_route(dns_records, monkeypatch):
+    dns_records.append(IPV4)
+    replica_route = route.Route("replica", 7400)
+    replica_route.choose_endpoints(b"nonce")
+    with monkeypatch.context() as patch:
+        patch.setattr(socket.socket, "connect", Mock(side_effect=OSError(errno.ENETUNREACH, "unreachable")))
+        assert not replica_route.is_routable()
+    assert replica_route.is_routable()

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS, Link
 from fleetgrad.agent.meter import HOUR_SECONDS, ByteMeter
-from fleetgrad.agent.policy_sync import Download, Policy
+from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document
 from fleetgrad.protocol.codec import DecodeError, decode_reply, encode_request
 from fleetgrad.protocol.envelope import (
@@ -68,9 +68,8 @@ class Transmission(NamedTuple):
 @dataclass(slots=True)
 class SentRequest:
     request: Request
-    base: Policy | Download | None
-    """The policy that the request's fetch names as its base, or the download that will give it.
-    None if `UpdateChain` finds the base."""
+    base: Policy | None
+    """The policy that the request's fetch names as its base. None if `UpdateChain` finds the base."""
     replica_index: int
     sent_time: float
     timeout_time: float
@@ -85,6 +84,8 @@ class Channel:
     def __init__(self, identity: Identity, overhead: Overhead, rng: random.Random) -> None:
         self.link = Link(len(identity.replicas), rng)
         self.meter = ByteMeter()
+        self._burst_meter = ByteMeter()
+        """The part of `meter` that a very slow link spent on downloads."""
         self.max_part_bytes = MAX_DATAGRAM_SIZE + overhead.per_datagram
         self._agent_id = compute_agent_id(identity.name)
         self._keys = SessionKeys.derive_for_agent(identity.private_key, identity.server_public_key)
@@ -108,6 +109,22 @@ class Channel:
         """True if the address changes too often for cookies. A request as large as its reply needs none."""
         return self._rejected_cookie_count >= _REJECTED_COOKIE_COUNT_FOR_PADDING
 
+    @property
+    def padded_exchange_bytes(self) -> int:
+        """What a padded fetch of one part commits of the budget."""
+        return (1 + _MAX_COPY_COUNT) * self.max_part_bytes + self._replay_refusal_bytes
+
+    def has_old_replica(self, now: float) -> bool:
+        """Return True if a replica recently refused the report. Its release has no parity parts either."""
+        return now < self._report_resume_time
+
+    def sum_routine_bytes(self, seconds: float, now: float) -> int:
+        """Return the bytes of the last `seconds`, except for bursts that will not recur."""
+        burst_bytes = self._burst_meter.get_committed_bytes(now) and self._burst_meter.sum_recent_bytes(
+            seconds, now
+        )
+        return self.meter.sum_recent_bytes(seconds, now) - burst_bytes
+
     def sum_overdue_bytes(self, now: float) -> int:
         """Return the bytes reserved for replies that are no longer awaited, and probably lost."""
         byte_counts = [sent.reserved_bytes for sent in self._sent.values() if sent.timeout_time == math.inf]
@@ -115,17 +132,17 @@ class Channel:
         return sum(byte_counts) + (0 if self.link.is_slow else self.meter.sum_restored_bytes(now))
 
     def seal_request(
-        self, request: Request, base: Policy | Download | None, byte_limit: float, is_hedge: bool, now: float
+        self, request: Request, base: Policy | None, byte_limit: float, is_hedge: bool, now: float
     ) -> Transmission | None:
         """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
         request.counter, request.cookie = (self._counter + 1) & _MAX_COUNTER, self._cookie
-        if now < self._report_resume_time:
+        if self.has_old_replica(now):
             request.report = None
         plaintext = encode_request(request)
         reserved_bytes = _MAX_REPLY_SIZE_WITHOUT_PART + self._overhead.per_datagram
         if request.fetch is not None:
             reserved_bytes = request.fetch.part_count * self.max_part_bytes
-            if self.pads_fetches or self._expects_new_cookie(now):
+            if self.needs_padding(now):
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
         reserved_bytes = _MAX_COPY_COUNT * reserved_bytes + self._replay_refusal_bytes
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
@@ -133,6 +150,7 @@ class Channel:
             return None
         self._counter = request.counter
         self.meter.record_bytes(sent_bytes, now)
+        self._record_burst(request, sent_bytes, now)
         self.meter.reserved_bytes += reserved_bytes
         nonce, link = os.urandom(NONCE_SIZE), self.link
         replica_index = link.get_next_replica_index() if is_hedge else link.replica_index
@@ -150,6 +168,7 @@ class Channel:
         sent = self._sent.get(nonce)
         if sent is None:
             return None
+        self._record_burst(sent.request, received_bytes, now)
         try:
             reply = decode_reply(self._keys.open_reply(datagram))
         except (EnvelopeError, DecodeError):
@@ -162,6 +181,8 @@ class Channel:
         if part is not None and part.part_index in sent.received_parts:
             return None
         if not sent.received_parts:
+            if now > self._last_reply_time + _ABSENCE_SECONDS and self.link.is_slow and not self.pads_fetches:
+                self._rejected_cookie_count = 0  # a new address for each session is not a frequent change
             sent.timeout_time, self._last_reply_time = math.inf, now
             if not sent.is_hedge:
                 self._update_link(sent, reply, now)
@@ -207,16 +228,20 @@ class Channel:
 
     def expire_requests(self, now: float) -> None:
         for nonce, sent in list(self._sent.items()):
-            if sent.timeout_time <= now:
+            if now - _ABSENCE_SECONDS < sent.timeout_time <= now:  # otherwise the agent was not running
                 self._record_timeout(sent, now)
             if sent.sent_time + MAX_ROUND_TRIP_SECONDS <= now:
                 self._release_bytes(self._sent.pop(nonce), sent.reserved_bytes)
 
-    def _expects_new_cookie(self, now: float) -> bool:
-        """Return True if padding a fetch is worth its bytes: it gets the first part along with the cookie."""
+    def needs_padding(self, now: float) -> bool:
+        """Return True if a fetch is unlikely to have a valid cookie, and a part is worth the padding."""
         if self._cookie == EMPTY_COOKIE:
-            return not self.link.has_outage
-        return self.link.is_slow and now > self._last_reply_time + _ABSENCE_SECONDS
+            return self.link.first_failure_time == math.inf  # on most links, the first fetch is only late
+        return self.pads_fetches or (self.link.is_slow and now > self._last_reply_time + _ABSENCE_SECONDS)
+
+    def _record_burst(self, request: Request, byte_count: int, now: float) -> None:
+        if request.fetch is not None and request.fetch.first_part and self.link.is_very_slow:
+            self._burst_meter.record_bytes(byte_count, now)
 
     def _update_link(self, sent: SentRequest, reply: Reply | Refusal, now: float) -> None:
         self.link.record_round_trip(now - sent.sent_time)

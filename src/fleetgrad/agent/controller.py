@@ -19,12 +19,13 @@ from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
-from fleetgrad.agent.persistence import Persistence
+from fleetgrad.agent.persistence import MAX_UNSAVED_SECONDS, Persistence
 from fleetgrad.agent.planner import SlotPlanner
 from fleetgrad.agent.policy_sync import Policy, PolicySync
 from fleetgrad.agent.sender import Sender
 from fleetgrad.agent.store import StateStore
 from fleetgrad.agent.submitter import GradientRequest, Submitter
+from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import (
     LEASE_SECONDS,
@@ -76,14 +77,17 @@ class Agent:
         self._sync = sync = PolicySync(identity.spec)
         self._outbox = outbox = Outbox()
         self._sender = sender = Sender(identity, channel, sync, outbox, self._listener, byte_budget)
-        self._fetcher = Fetcher(sync, planner, channel.link, sender)
+        chain = UpdateChain(sync)
+        self._fetcher = Fetcher(sync, chain, planner, channel, sender)
         self._submitter = Submitter(outbox, sync, planner, channel.link, sender)
         self._gradient_request: GradientRequest | None = None
         self._save_time = -math.inf
         self._lease = lease = Lease(lease_seconds)
         self._persistence = None
         if store is not None:
-            self._persistence = Persistence(store, identity, channel, outbox, sync, lease, get_unix_time)
+            self._persistence = Persistence(
+                store, identity, channel, outbox, sync, chain, lease, get_unix_time
+            )
             self._persistence.restore_state(now)
         self._expiry_time = -math.inf
         """Follows the lease once a change is saved, so that no restart undoes a stop that was visible."""
@@ -132,11 +136,17 @@ class Agent:
         """Tell the cluster, with every later fetch, what chose this device's last action."""
         self._sender.activity = activity
 
-    def poll(self, now: float) -> list[Transmission]:
+    def poll(self, now: float, is_online: bool = True) -> list[Transmission]:
         """Do what is due. The state is saved before the transmissions are returned.
 
-        After a restart, a saved permission to act resumes with the first call.
+        After a restart, a saved permission to act resumes with the first call. Without `is_online`,
+        requests stay due, so that the agent resumes at once and not after the backoff of an outage.
         """
+        if not is_online:
+            if now >= self._save_time + MAX_UNSAVED_SECONDS / 2:
+                self._save_session(now)
+            self._apply_lease(now)
+            return []
         self._channel.expire_requests(now)
         self._planner.skip_missed_slots(now)
         if request := self._submitter.request_due_gradient(now):
@@ -218,8 +228,10 @@ class Agent:
                 self._retry_request(original, now)
 
     def _retry_request(self, sent: SentRequest, now: float) -> None:
-        is_fetch = sent.request.fetch is not None
-        (self._fetcher if is_fetch else self._submitter).handle_refusal(sent, now)
+        if sent.request.fetch is not None:
+            self._fetcher.handle_refusal(sent, now)
+        if sent.request.submission is not None:
+            self._submitter.handle_refusal(sent, now)
 
     def _handle_outcomes(self, sent: SentRequest, reply: Reply, now: float) -> None:
         unresolved_count = self.unresolved_count

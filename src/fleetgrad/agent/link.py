@@ -14,6 +14,7 @@ HEDGE_DELAY_SECONDS = 0.5
 _MAX_QUEUEING_SECONDS = 15.0
 """What a reconnection storm can add to a sample."""
 _SLOW_ROUND_TRIP_SECONDS = 300.0
+_VERY_SLOW_ROUND_TRIP_SECONDS = 600.0
 _FAILURE_COUNT_FOR_OUTAGE = 3
 _PROVISIONAL_SAMPLE_COUNT = 3
 """The first samples may include the queues of a reconnection storm. A much lower one replaces them."""
@@ -46,6 +47,11 @@ class Link:
     def is_slow(self) -> bool:
         """True if saving a round trip is worth padded and repeated requests."""
         return (self.round_trip_seconds or 0.0) >= _SLOW_ROUND_TRIP_SECONDS
+
+    @property
+    def is_very_slow(self) -> bool:
+        """True if a round trip is so large a share of a session that it is worth doubling a download."""
+        return (self.round_trip_seconds or 0.0) >= _VERY_SLOW_ROUND_TRIP_SECONDS
 
     @property
     def has_other_replica(self) -> bool:

@@ -11,6 +11,7 @@ from fleetgrad.protocol.messages import MAX_QUERIES_PER_REQUEST, MAX_SEQUENCE, Q
 MAX_IN_FLIGHT = 16
 """A link of 600 s each way keeps about eight submissions unresolved."""
 _MAX_UNANSWERED_COUNT = 4
+_MAX_RETRANSMISSION_SECONDS = 1800.0
 
 
 @dataclass(slots=True)
@@ -26,6 +27,13 @@ class OutboxItem:
     last_sent_time: float = -math.inf
     unanswered_count: int = 0
     is_paused: bool = False
+
+    def record_transmission(self, timeout_seconds: float, now: float) -> None:
+        # The link's backoff does not cover a path that loses only large datagrams.
+        backoff_factor = 2 ** min(max(self.unanswered_count - 1, 0), 12)
+        self.send_time = now + min(backoff_factor * timeout_seconds, _MAX_RETRANSMISSION_SECONDS)
+        self.last_sent_time = now
+        self.unanswered_count += 1
 
 
 class Outbox:
@@ -60,6 +68,10 @@ class Outbox:
         if highest_sequence >= self.next_sequence or self.next_sequence > MAX_SEQUENCE:
             self.next_sequence = highest_sequence + MAX_IN_FLIGHT + 1
         self.needs_recovery = False
+
+    def find_unsent_item(self) -> OutboxItem | None:
+        new_items = (item for item in self.items.values() if item.target_round is not None)
+        return next((item for item in new_items if item.last_sent_time == -math.inf), None)
 
     def list_due_queries(self, now: float) -> tuple[Query, ...]:
         due_items = [item for item in self.items.values() if item.query_time <= now]

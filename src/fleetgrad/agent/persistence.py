@@ -1,6 +1,6 @@
 """What an agent keeps across restarts, in documents that spare its flash memory.
 
-session            counter, cookie, byte meter, lease time and outbox: before every transmission
+session            counter, cookie, byte meter, lease time, last head and outbox: before every transmission
 policy             the policies and a partial download, as differences from a checkpoint: at every version
 checkpoint-0, -1   a whole policy: when those differences have grown, alternately so that a crash keeps one
 lease              exists while the session's lease time is valid, so that a stop needs no free space
@@ -21,12 +21,13 @@ from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.store import Document, StateStore
+from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
-_MAX_UNSAVED_SECONDS = 3600.0
-"""An agent transmits, and so saves its session, at least this often."""
+MAX_UNSAVED_SECONDS = 3600.0
+"""An agent saves its session at least this often."""
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +40,7 @@ class Persistence:
         channel: Channel,
         outbox: Outbox,
         sync: PolicySync,
+        chain: UpdateChain,
         lease: Lease,
         get_unix_time: Callable[[], float],
     ) -> None:
@@ -46,6 +48,7 @@ class Persistence:
         self._channel = channel
         self._outbox = outbox
         self._sync = sync
+        self._chain = chain
         self._lease = lease
         self._get_unix_time = get_unix_time
         self._owner = [identity.name, identity.server_public_key.hex(), identity.spec.fingerprint.hex()]
@@ -63,6 +66,9 @@ class Persistence:
             self._channel.restore(session["channel"], now)
             if session["owner"] == self._owner:
                 self._outbox.restore(session["outbox"])
+                if "head" in session:
+                    elapsed_seconds = max(self._get_unix_time() - session["lease"]["unix_time"], 0)
+                    self._chain.restore(session["head"], now - elapsed_seconds)
         document = self._store.read("policy")
         if document and document["owner"] == self._owner:
             self._restore_policies(document)
@@ -77,7 +83,7 @@ class Persistence:
         """A restart costs at least the time that was not saved, so no wall clock adds running time."""
         elapsed_seconds = self._get_unix_time() - document["unix_time"]
         if elapsed_seconds >= 0:
-            used_seconds = max(elapsed_seconds, _MAX_UNSAVED_SECONDS)
+            used_seconds = max(elapsed_seconds, MAX_UNSAVED_SECONDS)
             self._restored_expiry_time = now + document["remaining_seconds"] - used_seconds
 
     def save_lease(self, now: float) -> None:
@@ -114,6 +120,7 @@ class Persistence:
             "owner": self._owner,
             "channel": self._channel.to_document(now),
             "outbox": self._outbox.to_document(),
+            "head": self._chain.to_document(now),
             "lease": {"remaining_seconds": max(expiry_time - now, 0), "unix_time": self._get_unix_time()},
         }
         if self._write_document("session", document):
@@ -139,6 +146,7 @@ class Persistence:
 
     def _write_policies(self) -> bool:
         sync, download = self._sync, self._sync.download
+        download = None if download and download.is_predicted else download
         checkpoint, index = self._checkpoint, self._checkpoint_index
         changed_blocks = sync.verified.coefficients.compute_deltas_from(checkpoint.coefficients)
         if len(changed_blocks) > _MAX_BLOCKS_SINCE_CHECKPOINT:
@@ -151,6 +159,7 @@ class Persistence:
             "min_valid_version": sync.min_valid_version,
             "may_act": False,  # after a downgrade, release 0.5.0 would take its absence for permission
             "settings": sync.settings and astuple(sync.settings),
+            "block_bytes": sync.block_bytes,
             "checkpoint_index": index,
             "checkpoint_digest": checkpoint.coefficients.digest.hex(),
             "verified": _encode_policy(sync.verified, checkpoint),
@@ -166,7 +175,7 @@ class Persistence:
         sync, index = self._sync, document["checkpoint_index"]
         sync.highest_version_seen = document["highest_version_seen"]
         sync.min_valid_version = document.get("min_valid_version", 0)  # release 0.1.0 did not write it
-        sync.settings = _decode_settings(document)
+        sync.settings, sync.block_bytes = _decode_settings(document), document.get("block_bytes", 0.0)
         checkpoint = sync.initial
         if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
             if stored := self._store.read(f"checkpoint-{index}"):

@@ -16,6 +16,8 @@ from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS, Schedule
 _SUBMIT_MARGIN = 0.2
 _FETCH_MARGIN = 0.15
 _MAX_JITTER = 0.3
+_MAX_WAITING_WINDOWS = 2.5
+"""A gateway holds at most four submissions of an agent."""
 
 
 class SlotDeadline(NamedTuple):
@@ -33,7 +35,12 @@ class SlotPlanner:
         self.schedule: Schedule | None = None
         self.round_seconds = 30.0
         self.next_fetch = self.next_submission = _NEVER
+        self.early_seconds = 0.0
+        """How much earlier than necessary fetches leave."""
+        self.early_policy_lag = -math.inf
+        """If fetches leave early, the highest lag that their policies have in their slots."""
         self._link = link
+        self._submission_lead = 0.0
         self._compute_seconds = compute_seconds
         self._jitter = rng.uniform(0, _MAX_JITTER)
         self._close_time = 0.0
@@ -48,6 +55,9 @@ class SlotPlanner:
     def estimate_close_time(self, round_index: int) -> float:
         assert self.schedule is not None
         return self._close_time + (round_index - self.schedule.round_index) * self.round_seconds
+
+    def estimate_send_time(self, slot_round: int) -> float:
+        return self.estimate_close_time(slot_round) - self._submission_lead
 
     def estimate_query_time(self, slot_round: int) -> float:
         """Return from when a request arrives after the decision of `slot_round`."""
@@ -96,6 +106,7 @@ class SlotPlanner:
         delay, deviation = (self._link.round_trip_seconds or 0.0) / 2, self._link.deviation_seconds
         min_lead = delay + self._compute_seconds
         lead = min_lead + 2 * deviation + (_SUBMIT_MARGIN + self._jitter) * self.round_seconds
+        self._submission_lead = lead
         self.next_submission = self._find_deadline(self._submitted_round, lead, min_lead, now)
         open_round = self.schedule.round_index
         last_time = self._close_time + ROW_WAIT_ROUNDS * self.round_seconds - min_lead
@@ -105,7 +116,19 @@ class SlotPlanner:
         lead += 2 * delay + 2 * deviation + _FETCH_MARGIN * self.round_seconds
         # A policy that is fetched too early is stale in the slot. Give up margin instead, while there is any.
         max_lead = (self.schedule.max_version_lag + 1) * self.round_seconds + delay - deviation
-        if max_lead > min_lead + 2 * delay:
+        self.early_seconds, self.early_policy_lag = 0.0, -math.inf
+        # A submission's two blocks must cover every slot during its wait, and some paused rounds.
+        max_waiting_rounds = min(
+            _MAX_WAITING_WINDOWS * self.schedule.window_rounds, 0.75 * self.schedule.rotation_versions
+        )
+        early_lead = min(
+            lead + delay / 2, max_lead - deviation / 2, 3 * delay + max_waiting_rounds * self.round_seconds
+        )
+        if self._link.is_very_slow and early_lead > lead:
+            # Submissions then wait at the gateway, and fill the slots after the link has gone offline.
+            lead, self.early_seconds = early_lead, early_lead - lead
+            self.early_policy_lag = (lead - delay + 1.5 * deviation) / self.round_seconds
+        elif max_lead > min_lead + 2 * delay:
             lead = min(lead, max_lead)
         self.next_fetch = self._find_deadline(self._fetched_round, lead, min_lead + delay, now)
 

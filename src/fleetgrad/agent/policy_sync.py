@@ -1,5 +1,6 @@
 """Following the committed policy: verified, resumable downloads that never go back in version."""
 
+import contextlib
 import math
 from dataclasses import dataclass, field, replace
 
@@ -7,7 +8,6 @@ from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update
 from fleetgrad.protocol.messages import (
-    LATEST_VERSION,
     MAX_PARTS_PER_REQUEST,
     NO_SETTINGS_DIGEST,
     DeviceSettings,
@@ -16,6 +16,9 @@ from fleetgrad.protocol.messages import (
     Request,
     UpdatePart,
 )
+from fleetgrad.protocol.parity import restore_update
+
+_BLOCK_BYTES_DECAY = 0.99
 
 
 @dataclass(frozen=True)
@@ -40,8 +43,9 @@ class Download:
     """The round in which the target was the head, if known."""
     retry_times: dict[int, float] = field(default_factory=dict)
     """By part index, when a requested part counts as lost."""
-    result: Policy | None = None
-    """The target, once it is verified."""
+    parity_parts: dict[int, bytes] = field(default_factory=dict)
+    is_predicted: bool = False
+    """True if no reply has named the target as the head. It may be rolled back, so it is only a base."""
 
     @property
     def is_long(self) -> bool:
@@ -49,8 +53,17 @@ class Download:
 
     @property
     def next_retry_time(self) -> float:
-        missing_indexes = (index for index, part in enumerate(self.parts) if part is None)
-        return min(self.retry_times.get(index, -math.inf) for index in missing_indexes)
+        return min(self.retry_times.get(index, -math.inf) for index in self.list_missing_indexes())
+
+    def list_missing_indexes(self) -> list[int]:
+        """Return the data parts that would complete it. Each parity part replaces one."""
+        return [index for index, part in enumerate(self.parts) if part is None][len(self.parity_parts) :]
+
+    def join_parts(self) -> bytes:
+        parts = {index: part for index, part in enumerate(self.parts) if part is not None}
+        if self.parity_parts:
+            return restore_update(parts | self.parity_parts, len(self.parts))
+        return b"".join(parts.values())
 
     def matches_part(self, part: UpdatePart) -> bool:
         expected = (self.base.version, self.target_version, len(self.parts))
@@ -58,11 +71,9 @@ class Download:
 
     def find_missing_range(self, now: float, max_part_count: int) -> range:
         """Return the first run of parts that have neither arrived nor are in flight."""
-        is_due = [part is None and self.retry_times.get(i, now) <= now for i, part in enumerate(self.parts)]
-        if True not in is_due:
-            return range(0)
-        start = is_due.index(True)
-        return range(start, min([*is_due, False].index(False, start), start + max_part_count))
+        due_indexes = [i for i in self.list_missing_indexes() if self.retry_times.get(i, now) <= now]
+        run = [i for offset, i in enumerate(due_indexes[:max_part_count]) if i == due_indexes[0] + offset]
+        return range(run[0], run[-1] + 1) if run else range(0)
 
     def expect_parts(self, part_indexes: range, retry_time: float) -> None:
         self.retry_times.update(dict.fromkeys(part_indexes, retry_time))
@@ -81,6 +92,8 @@ class PolicySync:
         self.highest_version_seen = 0
         self.min_valid_version = 0
         self.download: Download | None = None
+        self.block_bytes = 0.0
+        """The size of one block's change, as a decaying maximum over recent updates."""
         self.accepts_status = False
         self.settings: DeviceSettings | None = None
         self.needs_settings = False
@@ -119,24 +132,32 @@ class PolicySync:
     def record_version(self, version: int) -> None:
         self.highest_version_seen = max(self.highest_version_seen, version)
 
-    def add_part(self, part: UpdatePart, fetch: Fetch, requested_base: Policy, round_index: int) -> None:
+    def add_part(
+        self,
+        part: UpdatePart,
+        fetch: Fetch,
+        requested_base: Policy,
+        round_index: int,
+        is_predicted: bool = False,
+    ) -> None:
         """Take one part of the reply to `fetch`, and install its policy if it is complete and the newest."""
         self.record_version(part.target_version)
         if part.target_version < self.verified.version or part.base_version not in (0, fetch.base_version):
             return
-        is_head = fetch.target_version == LATEST_VERSION or fetch.target_version != part.target_version
-        download = self.download
+        is_head = fetch.is_answered_with_head(part)
+        download, is_parity = self.download, part.part_index >= part.part_count
         if download is None or not download.matches_part(part):
             base = requested_base if part.base_version else self.initial
             download = Download(base, part.target_version, part.policy_digest, [None] * part.part_count, None)
+            download.is_predicted = not is_head
             if part.part_count > 1:
-                if not (is_head and self._should_replace_download(download, fetch)):
+                if not ((is_head or is_predicted) and self._should_replace_download(download, fetch)):
                     return
                 self.download = download
         if is_head:
-            download.head_round = max(round_index, download.head_round or 0)
-        download.parts[part.part_index] = part.data
-        if None not in download.parts:
+            download.head_round, download.is_predicted = max(round_index, download.head_round or 0), False
+        (download.parity_parts if is_parity else download.parts)[part.part_index] = part.data
+        if not download.list_missing_indexes():
             self._complete_download(download)
 
     def _should_replace_download(self, download: Download, fetch: Fetch) -> bool:
@@ -150,25 +171,28 @@ class PolicySync:
     def _complete_download(self, download: Download) -> None:
         if self.download is not None and self.download.target_version <= download.target_version:
             self.download = None
-        coefficients = self.apply_update(download.base.coefficients, b"".join(filter(None, download.parts)))
-        if coefficients is None or coefficients.digest != download.policy_digest:
-            self.verified = self.initial  # the local base is wrong: start again from version 0
+        version = download.target_version
+        policy = self.verify_update(download.base, version, download.join_parts(), download.policy_digest)
+        if policy is None:
             return
-        self.verified = download.result = Policy(download.target_version, coefficients)
-        if self.needs_settings or download.target_version < max(
-            self.highest_version_seen, self.min_valid_version
-        ):
+        self.verified = policy
+        is_outdated = version < max(self.highest_version_seen, self.min_valid_version)
+        if self.needs_settings or download.is_predicted or is_outdated:
             return
         if self.installed is None or self.installed.version < download.target_version:
             self.head_round = download.head_round
         elif download.head_round is not None:
             self.head_round = max(download.head_round, self.head_round or 0)
         self.installed = Policy(
-            download.target_version, coefficients, self.min_valid_version, self.settings, self.may_act
+            version, policy.coefficients, self.min_valid_version, self.settings, self.may_act
         )
 
-    def apply_update(self, base: Coefficients, data: bytes) -> Coefficients | None:
-        try:
-            return base.add_deltas(decode_update(data, self.spec.block_size, self.spec.block_count))
-        except UpdateDecodeError:
-            return None
+    def verify_update(self, base: Policy, version: int, data: bytes, policy_digest: bytes) -> Policy | None:
+        """Return `base` with the update `data`. If that lacks `policy_digest`, start again from version 0."""
+        with contextlib.suppress(UpdateDecodeError):
+            deltas = decode_update(data, self.spec.block_size, self.spec.block_count)
+            if (coefficients := base.coefficients.add_deltas(deltas)).digest == policy_digest:
+                self.block_bytes = max(len(data) / max(len(deltas), 1), _BLOCK_BYTES_DECAY * self.block_bytes)
+                return Policy(version, coefficients)
+        self.verified = self.initial
+        return None

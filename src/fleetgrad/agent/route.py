@@ -4,6 +4,8 @@ A controller cannot tell which family works: its network may lose either one sil
 has answered, and whenever it stops answering, each request goes to two addresses. The first reply decides.
 """
 
+import contextlib
+import errno
 import math
 import socket
 import threading
@@ -17,11 +19,21 @@ _MIN_ADDRESS_LIFETIME_SECONDS = 300.0
 """For a replica that does not answer, which may have moved."""
 _SILENCE_MARGIN_SECONDS = 3.0
 _MAX_RACE_COUNT = 64
+_NO_ROUTE_ERRORS = (errno.ENETUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 
 
 class Endpoint(NamedTuple):
     family: socket.AddressFamily
     address: tuple[Any, ...]
+
+    def is_routable(self) -> bool:
+        """Ask the kernel's routing table. Connecting a UDP socket sends nothing."""
+        try:
+            with socket.socket(self.family, socket.SOCK_DGRAM) as udp_socket:
+                udp_socket.connect(self.address)
+        except OSError as error:
+            return error.errno not in _NO_ROUTE_ERRORS
+        return True
 
 
 @dataclass
@@ -65,6 +77,17 @@ class Route:
                 if len(self._races) > _MAX_RACE_COUNT:
                     self._races.popitem(last=False)
             return endpoints
+
+    def is_routable(self) -> bool:
+        """Return False if the host has addresses and the device has no route to any, as without a modem."""
+        with self._lock:
+            if not self._endpoints or any(endpoint.is_routable() for endpoint in self._endpoints):
+                return True
+            if (now := time.monotonic()) >= self._resolution_time + _MIN_ADDRESS_LIFETIME_SECONDS:
+                self._resolution_time = now
+                with contextlib.suppress(OSError):
+                    self._resolve_host()
+            return False
 
     def record_reply(self, nonce: bytes, address: tuple[Any, ...]) -> bool:
         """Return False if `address` is not one of the replica's."""

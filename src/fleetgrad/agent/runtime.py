@@ -73,6 +73,7 @@ class AgentRuntime:
         self._source = source
         self._rng = np.random.default_rng()
         self._is_stopping = threading.Event()
+        self._is_online = True
         with contextlib.ExitStack() as resources:
             store = FileStore(state_directory)
             _lock_directory(state_directory, resources)
@@ -120,7 +121,8 @@ class AgentRuntime:
     def _poll_agent(self) -> list[Transmission]:
         self._agent.report_fault(getattr(self._source, "fault", DeviceFault.NONE))
         self._agent.report_activity(getattr(self._source, "activity", DeviceActivity.UNKNOWN))
-        return self._agent.poll(_read_clock())
+        self._is_online = any(route.is_routable() for route in self._transport.routes)
+        return self._agent.poll(_read_clock(), self._is_online)
 
     def _run_agent(self, first_transmissions: list[Transmission]) -> None:
         while not self._is_stopping.is_set():
@@ -140,7 +142,9 @@ class AgentRuntime:
 
     def _run_iteration(self) -> None:
         agent = self._agent
-        timeout_seconds = min(max(agent.next_poll_time - _read_clock(), 0), _STOP_CHECK_INTERVAL_SECONDS)
+        timeout_seconds = _STOP_CHECK_INTERVAL_SECONDS
+        if self._is_online:
+            timeout_seconds = min(max(agent.next_poll_time - _read_clock(), 0), timeout_seconds)
         reply = self._transport.receive_reply(timeout_seconds)
         if isinstance(reply, Undelivered):
             agent.handle_undelivered(reply.datagram, _read_clock())

@@ -8,8 +8,10 @@ from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
-from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
+from fleetgrad.agent.policy_sync import Policy, PolicySync
+from fleetgrad.protocol.codec import QUERY_SIZE
 from fleetgrad.protocol.messages import (
+    MAX_GRADIENT_BYTES_PER_SUBMISSION,
     MAX_PARTS_PER_REQUEST,
     DeviceActivity,
     DeviceFault,
@@ -28,6 +30,7 @@ _FETCH_SHARE = 0.95
 _PACING_SHARE = 0.85
 _REPEATED_FETCH_SHARE = 0.6
 _HEDGE_PACING_SHARE = 0.15
+_FETCH_COPY_PACING_SHARE = 0.1
 _PACING_SECONDS = 900.0
 _RESERVABLE_SHARE = 0.2
 """Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
@@ -65,6 +68,10 @@ class Sender:
     def pads_fetches(self) -> bool:
         return self._channel.pads_fetches
 
+    def count_affordable_padded_fetches(self, now: float) -> int:
+        spare_bytes = _PACING_SHARE * self._byte_budget - self._channel.meter.get_committed_bytes(now)
+        return int(spare_bytes / self._channel.padded_exchange_bytes)
+
     def choose_part_count(self, now: float) -> int:
         """Return how many parts one fetch may ask for."""
         if self._channel.pads_fetches:
@@ -82,7 +89,10 @@ class Sender:
     def is_over_pace(self, now: float, budget_share: float = _PACING_SHARE) -> bool:
         """True if the recent rate would exhaust `budget_share` of the budget before the end of an hour."""
         max_bytes = budget_share * self._byte_budget * _PACING_SECONDS / HOUR_SECONDS
-        return self._channel.meter.sum_recent_bytes(_PACING_SECONDS, now) > max_bytes
+        return self._channel.sum_routine_bytes(_PACING_SECONDS, now) > max_bytes
+
+    def may_copy_fetch(self, now: float) -> bool:
+        return not self.is_over_pace(now, _FETCH_COPY_PACING_SHARE)
 
     def send_submission(self, submission: Submission, now: float) -> bool:
         """Return False if the budget does not allow it."""
@@ -99,21 +109,32 @@ class Sender:
         request = Request(self._identity.spec.fingerprint, 0, submission=submission)
         self._send_request(request, None, _PACING_SHARE, now, is_hedge=True)
 
-    def send_fetch(self, fetch: Fetch, base: Policy | Download | None, now: float) -> bool:
-        """Send `fetch` with the queries that are due. Return False if the budget does not allow it."""
-        queries = self._outbox.list_due_queries(now)
+    def send_fetch(self, fetch: Fetch, base: Policy | None, now: float) -> bool:
+        """Send `fetch` with the queries that are due. Return False if the budget does not allow it.
+
+        A submission that is waiting to be sent replaces most of the padding.
+        """
+        queries, timeout_seconds = self._outbox.list_due_queries(now), self._channel.link.timeout_seconds
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch, queries=queries)
+        if item := self.pads_fetches and self._outbox.find_unsent_item():
+            request.submission = item.submission
+            spare_bytes = MAX_GRADIENT_BYTES_PER_SUBMISSION - sum(
+                map(len, item.submission.gradients.values())
+            )
+            request.queries = queries[: 1 + spare_bytes // QUERY_SIZE]
         is_sent = self._send_request(request, base, _FETCH_SHARE, now)
         if is_sent:
-            self._outbox.postpone_queries(queries, now + self._channel.link.timeout_seconds)
+            self._outbox.postpone_queries(request.queries, now + timeout_seconds)
+            if item:
+                item.record_transmission(timeout_seconds, now)
         return is_sent
 
-    def hedge_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> None:
+    def hedge_fetch(self, fetch: Fetch, base: Policy | None, now: float) -> None:
         """Send `fetch` to the next replica too, if it is still unanswered."""
         if self._channel.link.has_other_replica and self._channel.find_awaited_fetch(fetch):
             self.repeat_fetch(fetch, base, now)
 
-    def repeat_fetch(self, fetch: Fetch, base: Policy | Download, now: float) -> bool:
+    def repeat_fetch(self, fetch: Fetch, base: Policy | None, now: float) -> bool:
         """Send a copy of `fetch` whose loss counts as no failure. Return False if the budget forbids it."""
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch)
         return self._send_request(request, base, _REPEATED_FETCH_SHARE, now, is_hedge=True)
@@ -121,7 +142,7 @@ class Sender:
     def _send_request(
         self,
         request: Request,
-        base: Policy | Download | None,
+        base: Policy | None,
         budget_share: float,
         now: float,
         is_hedge: bool = False,

@@ -19,7 +19,6 @@ from fleetgrad.protocol.messages import (
     get_active_block,
 )
 
-_MAX_RETRANSMISSION_SECONDS = 1800.0
 _REPEAT_INTERVAL_ROUNDS = 0.25
 _HEDGE_ARRIVAL_ROUNDS = 0.55
 """After the scheduled close, while a round that lacks rows still waits for them."""
@@ -38,16 +37,21 @@ class GradientRequest:
 
 
 def select_blocks(
-    spec: PolicySpec, schedule: Schedule, base_version: int, lag: int, is_paused: bool
+    spec: PolicySpec, schedule: Schedule, base_version: int, lag: int, is_paused: bool, early_rounds: int = 0
 ) -> tuple[int, ...]:
     """Return the blocks, at most two, for a slot `lag` rounds after `base_version` was the head.
 
     Any of those rounds may pause, so the slot has a version from `base_version` to `base_version + lag`.
     Two blocks cover them all if `lag` is at most `rotation_versions`, and often a missed slot too.
     Otherwise they cover a quarter of a rotation of pauses or, with `is_paused`, the earliest versions.
+    A submission that arrives `early_rounds` before its slot may get an earlier one.
     """
     rotation_versions = schedule.rotation_versions
-    min_lag = 0 if is_paused or lag <= rotation_versions else lag - rotation_versions // 4
+    min_lag = (
+        0
+        if is_paused or lag <= rotation_versions
+        else lag - min(early_rounds + rotation_versions // 4, rotation_versions)
+    )
     max_lag = min(lag + 2 * schedule.window_rounds, schedule.max_version_lag, min_lag + rotation_versions)
     versions = (base_version + min_lag, base_version + max_lag)
     return tuple(sorted({get_active_block(v, rotation_versions, spec.block_count) for v in versions}))
@@ -82,10 +86,14 @@ class Submitter:
 
     @property
     def _due_time(self) -> float:
-        """At once if the agent connected during its slot's round, which may be waiting for rows."""
-        deadline = self._planner.next_submission
-        has_final_policy = self._sync.head_round == deadline.slot_round == self._planner.next_fetch.slot_round
-        return -math.inf if has_final_policy else deadline.due_time
+        """At once if no fetch will bring a newer policy for the slot, whose round may be waiting for rows."""
+        planner, head_round = self._planner, self._sync.head_round
+        deadline = planner.next_submission
+        if head_round is None or planner.schedule is None:
+            return deadline.due_time
+        has_early_policy = deadline.slot_round - head_round <= planner.early_policy_lag
+        has_final_policy = head_round == deadline.slot_round == planner.next_fetch.slot_round
+        return -math.inf if has_early_policy or has_final_policy else deadline.due_time
 
     @property
     def next_send_time(self) -> float:
@@ -116,6 +124,10 @@ class Submitter:
         round_seconds, round_trip_seconds = self._planner.round_seconds, self._link.round_trip_seconds or 0.0
         self._newest_sequence = submission.sequence
         self._repeat_time = self._hedge_time = math.inf
+        if self._sender.pads_fetches and self._link.is_very_slow:  # until it is due, a fetch may carry it
+            self._outbox.items[submission.sequence].send_time = self._planner.estimate_send_time(
+                request.slot_round
+            )
         if round_trip_seconds < _MAX_REPEATING_ROUND_TRIP_ROUNDS * round_seconds:
             last_send_time = self._planner.estimate_close_time(request.slot_round) - round_trip_seconds / 2
             self._repeat_time = last_send_time - _REPEAT_INTERVAL_ROUNDS * round_seconds
@@ -152,11 +164,7 @@ class Submitter:
                 continue
             if self._hedge_time == math.inf and self._is_last_attempt_for_slot(item, now):
                 self._sender.hedge_submission(item.submission, now)
-            # The link's backoff does not cover a path that loses only large datagrams.
-            backoff_factor = 2 ** min(max(item.unanswered_count - 1, 0), 12)
-            timeout_seconds = min(backoff_factor * self._link.timeout_seconds, _MAX_RETRANSMISSION_SECONDS)
-            item.send_time, item.last_sent_time = now + timeout_seconds, now
-            item.unanswered_count += 1
+            item.record_transmission(self._link.timeout_seconds, now)
 
     def handle_refusal(self, sent: SentRequest, now: float) -> None:
         assert sent.request.submission is not None
@@ -178,7 +186,7 @@ class Submitter:
         if outcome.code == OutcomeCode.OVERLOADED:
             item.send_time, item.query_time = now + self._planner.window_seconds, math.inf
             return
-        is_query = sent.request.submission is None
+        is_query = sent.request.submission is not item.submission
         item.send_time, item.is_paused = math.inf, is_query and outcome.code == OutcomeCode.PAUSED
         if item.is_paused:
             item.query_time = now  # the round that ends the pause may decide it before its next slot
@@ -216,7 +224,10 @@ class Submitter:
         is_paused = (
             not policy.version or 2 * (policy.version - previous_version) < head_round - previous_round
         )
-        block_indexes = select_blocks(self._sync.spec, schedule, policy.version, lag, is_paused)
+        early_rounds = int(
+            max(self._planner.estimate_send_time(slot_round) - now, 0) / self._planner.round_seconds
+        )
+        block_indexes = select_blocks(self._sync.spec, schedule, policy.version, lag, is_paused, early_rounds)
         min_base_version = max(policy.version + lag - schedule.max_version_lag, 0)
         return GradientRequest(policy, block_indexes, slot_round, min_base_version)
 

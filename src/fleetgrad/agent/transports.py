@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 
 class Transport(Protocol):
     overhead: Overhead
+    routes: list[Route]
 
     @property
     def has_reply(self) -> bool:
@@ -68,7 +69,7 @@ class UdpTransport:
         self.overhead = UDP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else UDP_IPV4_OVERHEAD
         self.selector = selectors.DefaultSelector()
         self._buffer_bytes = buffer_bytes
-        self._routes = [Route(replica.host, replica.udp_port) for replica in replicas]
+        self.routes = [Route(replica.host, replica.udp_port) for replica in replicas]
         self._sockets: dict[tuple[Route, socket.AddressFamily], socket.socket] = {}
         self._replies: deque[bytes | Undelivered] = deque()
         self._duplicate_bytes = 0
@@ -78,7 +79,7 @@ class UdpTransport:
         return bool(self._replies)
 
     def send_request(self, transmission: Transmission) -> None:
-        route, datagram = self._routes[transmission.replica_index], transmission.datagram
+        route, datagram = self.routes[transmission.replica_index], transmission.datagram
         sent_count = 0
         for family, address in _choose_endpoints(route, datagram):
             try:
@@ -142,7 +143,7 @@ class HttpTransport:
     def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
         self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
         self._replicas = replicas
-        self._routes = [Route(replica.host, replica.http_port) for replica in replicas]
+        self.routes = [Route(replica.host, replica.http_port) for replica in replicas]
         self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
 
@@ -152,7 +153,7 @@ class HttpTransport:
 
     def send_request(self, transmission: Transmission) -> None:
         replica_index, datagram = transmission
-        endpoints = _choose_endpoints(self._routes[replica_index], datagram)
+        endpoints = _choose_endpoints(self.routes[replica_index], datagram)
         for endpoint in endpoints:
             threading.Thread(target=self._run_exchange, args=(*transmission, endpoint), daemon=True).start()
         if len(endpoints) > 1:
@@ -171,7 +172,7 @@ class HttpTransport:
         """Exchanges in flight end by themselves."""
 
     def _run_exchange(self, replica_index: int, datagram: bytes, endpoint: Endpoint) -> None:
-        route, nonce = self._routes[replica_index], read_own_nonce(datagram)
+        route, nonce = self.routes[replica_index], read_own_nonce(datagram)
         start_time, replies = time.monotonic(), []
         try:
             replies = split_datagrams(_post_request(self._replicas[replica_index], endpoint, datagram))

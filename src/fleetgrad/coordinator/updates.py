@@ -1,12 +1,21 @@
 """Cutting policy updates into parts."""
 
 from collections import OrderedDict
+from dataclasses import replace
 from functools import lru_cache
 
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.update_codec import encode_update
-from fleetgrad.protocol.messages import LATEST_VERSION, PART_SIZE, Fetch, UpdatePart
+from fleetgrad.protocol.messages import (
+    LATEST_VERSION,
+    MAX_PART_COUNT_WITH_PARITY,
+    PARITY_PART_INDEXES,
+    PART_SIZE,
+    Fetch,
+    UpdatePart,
+)
+from fleetgrad.protocol.parity import compute_parity_part
 
 RECENT_VERSION_COUNT = 256
 """Updates from this many latest versions are frequent, so those versions stay in memory."""
@@ -89,7 +98,8 @@ class UpdateSource:
         These have caches of their own, so no choice of versions by other devices makes them expensive.
         """
         has_old_target = LATEST_VERSION < fetch.target_version < self._committed.state.version
-        return not has_old_target and self._is_recent_version(fetch.base_version)
+        needs_parity = fetch.first_part in PARITY_PART_INDEXES
+        return not (has_old_target or needs_parity) and self._is_recent_version(fetch.base_version)
 
     def list_parts(self, fetch: Fetch) -> list[UpdatePart]:
         """Return the requested parts. If there are none, return the first parts of the update to the head."""
@@ -101,4 +111,10 @@ class UpdateSource:
             parts = self._get_parts(fetch.base_version, target_version)
         if fetch.first_part < len(parts):
             return parts[fetch.first_part : fetch.first_part + fetch.part_count]
+        if fetch.first_part in PARITY_PART_INDEXES and 0 < len(parts) <= MAX_PART_COUNT_WITH_PARITY:
+            data_parts = [part.data for part in parts]
+            return [
+                replace(parts[0], part_index=index, data=compute_parity_part(data_parts, index))
+                for index in range(fetch.first_part, PARITY_PART_INDEXES.stop)[: fetch.part_count]
+            ]
         return self._get_head_parts(fetch.base_version)[: fetch.part_count]

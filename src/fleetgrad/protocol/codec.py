@@ -8,9 +8,11 @@ from typing import Any
 
 from fleetgrad.protocol.messages import (
     MAX_BLOCKS_PER_SUBMISSION,
+    MAX_PART_COUNT_WITH_PARITY,
     MAX_PARTS_PER_REQUEST,
     MAX_QUERIES_PER_REQUEST,
     MAX_SETTING_COUNT,
+    PARITY_PART_INDEXES,
     DeviceActivity,
     DeviceFault,
     DeviceReport,
@@ -37,6 +39,7 @@ _FETCH = struct.Struct("<QQHB")
 _DEVICE_STATUS = struct.Struct("<4sB")
 _REPORT_SIZE = 4
 _QUERY = struct.Struct("<I8s")
+QUERY_SIZE = _QUERY.size
 _SUBMISSION_HEADER = struct.Struct("<IQB")
 _GRADIENT_HEADER = struct.Struct("<HH")
 _REFUSAL = struct.Struct("<B8sI")  # the same in every message version
@@ -253,7 +256,8 @@ def _read_reply(reader: _Reader) -> Reply:
     part = None
     if flags & _HAS_PART:
         base_version, target_version, digest, part_count, part_index = reader.read_fields(_PART_HEADER)
-        if part_index >= part_count:
+        is_parity = part_index in PARITY_PART_INDEXES and 0 < part_count <= MAX_PART_COUNT_WITH_PARITY
+        if part_index >= part_count and not is_parity:
             raise DecodeError(f"part_index={part_index} is not below part_count={part_count}")
         part = UpdatePart(
             base_version, target_version, digest, part_count, part_index, reader.read_remainder()

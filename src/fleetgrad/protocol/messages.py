@@ -12,6 +12,8 @@ MAX_DATAGRAM_SIZE = 1232
 PART_SIZE = 1008
 """Bytes of a policy update per reply."""
 MAX_PARTS_PER_REQUEST = 8
+PARITY_PART_INDEXES = range(0xFF80, 0x10000)
+MAX_PART_COUNT_WITH_PARITY = 128
 MAX_QUERIES_PER_REQUEST = 4
 MAX_BLOCKS_PER_SUBMISSION = 2
 MAX_GRADIENT_BYTES_PER_SUBMISSION = 1100
@@ -165,6 +167,9 @@ class Fetch:
     target_version: int = LATEST_VERSION
     first_part: int = 0
     part_count: int = 1
+
+    def is_answered_with_head(self, part: "UpdatePart") -> bool:
+        return self.target_version == LATEST_VERSION or self.target_version != part.target_version
 
 
 @dataclass(slots=True)
