@@ -16,6 +16,8 @@ from fleetgrad.estimation.day_records import DayRecord
 from fleetgrad.estimation.outcome_check import is_underperforming
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.imitation import create_initial_coefficients
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.policy.network import split_layers
 from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 from tests.agent import test_controller_inputs as inputs
 from tests.agent.test_controller_inputs import create_plan
@@ -85,6 +87,24 @@ def test_recovery_from_an_override_follows_the_room_and_a_repeated_call_does_not
     assert controller.activity == DeviceActivity.OFF
 
 
+@pytest.mark.parametrize("outdoor", [0, 33])
+def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_later(tmp_path, outdoor):
+    parameters = BASIS.initial_parameters.copy()
+    split_layers(BASIS.spec, parameters)[-1][-1] = 3
+    controller = create_controller(
+        tmp_path, SimpleNamespace(spec=BASIS.spec, reconstruct=lambda _: parameters)
+    )
+    policy, offsets = Policy(1, Coefficients(BASIS.spec.block_size)), []
+    indoor = 24 + 2 * np.sign(outdoor - 24)
+    for hour in range(20):
+        plan = create_plan(outdoor)._replace(is_event=np.isin(np.arange(24), (17, 18)) & (hour >= 10))
+        cooling, heating, _ = controller.choose_setpoint(policy, plan, hour, Readings(indoor, outdoor, 0))
+        assert controller.activity == DeviceActivity.REFUSING
+        indoor = cooling if outdoor > 24 else heating
+        offsets.append(np.sign(outdoor - 24) * (indoor - 24))
+    assert offsets[16] < 1.8 and min(offsets[17:19]) > 2.3 and max(offsets) <= 3.5 + 1e-9
+
+
 def find_members(*labels):
     all_labels = TASK.get_member_labels("evaluation", np.arange(200))
     return np.array([all_labels.index(label) for label in labels])
@@ -123,6 +143,8 @@ def create_records(flags, **harms):
         ([1, 0, 0], [1, 0, 0], True),
         ([1, 0], [1, 1], False),
         ([1] + [0] * 6, [1] + [0] * 6, False),
+        ([1] + [0] * 3, [4] + [0] * 3, False),
+        ([1, 1] + [0] * 12, [4, 4] + [0] * 12, True),
     ],
 )
 def test_measured_harm_counts_until_it_ages_or_also_occurs_without_the_policy(name, flags, values, expected):

@@ -4,7 +4,7 @@ import logging
 import math
 from dataclasses import replace
 from pathlib import Path
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
 from fleetgrad.agent.sources import Gradient, TaskSource
 from fleetgrad.agent.submitter import GradientRequest
 from fleetgrad.agent.thermostat import OVERRIDE_RANGE
+from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_inputs import (
     PLAN_RANGES,
     DayPlan,
@@ -32,11 +33,11 @@ from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.estimation.outcome_check import is_underperforming
 from fleetgrad.estimation.own_building import OwnBuildingTask, Reward
 from fleetgrad.estimation.version_check import (
-    BAND_EDGE_ACTION,
     Choice,
+    TodayCheck,
+    create_action_limits,
     draw_general_days,
     plan_band_edge,
-    vary_today,
 )
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
@@ -51,6 +52,12 @@ _RECOVERABLE_FAULTS = (DeviceFault.INVALID_PLAN, DeviceFault.STORAGE)
 """A policy still acts under these, if the day's plan could be completed."""
 
 logger = logging.getLogger(__name__)
+
+
+class _CheckResult(NamedTuple):
+    policy: Policy | None
+    """None if both versions were refused."""
+    actions: FloatArray
 
 
 class BuildingController:
@@ -85,7 +92,7 @@ class BuildingController:
         self._records = DayLog(state_directory, self._nameplate)
         self._best_policy = self._records.read_best_policy(basis.spec)
         self._checked_inputs: object = None
-        self._check_result: tuple[Choice, Policy | None] = Choice.OWN_THERMOSTAT, None
+        self._check_result: _CheckResult | None = None
         self._fitted_day: DayRecord | None = None
         self._model_fault = DeviceFault.NONE
         self.fault = DeviceFault.NONE
@@ -231,26 +238,25 @@ class BuildingController:
         """Return the setpoints of a version or of the schedule, or None if neither acts."""
         if not today.has_plan:
             return None
-        choice, acting_policy = Choice.OWN_THERMOSTAT, None
         if policy:
             plan = [getattr(today, name).tolist() for name in PLAN_RANGES]
             if (inputs := (policy, today.sequence, today.is_heating, plan)) != self._checked_inputs:
-                self._check_result, self._checked_inputs = self._check_version(policy, today), inputs
-            choice, acting_policy = self._check_result
+                self._check_result, self._checked_inputs = self._check_version(policy, today, hour), inputs
         is_heating = bool(today.is_heating)
-        if choice == Choice.OWN_THERMOSTAT:
+        if not (policy and self._check_result):
             if self._schedule is None:
                 return None
             action = plan_schedule_actions(self._schedule, create_days([today]))[hour].item()
             return self._rules.convert_action(action, is_heating, "fallback")
-        if acting_policy:
+        acting_policy, action = self._check_result.policy, self._check_result.actions[hour].item()
+        if acting_policy is None:
+            return self._rules.convert_action(action, is_heating, "fallback")
+        if not self._nameplate.is_home:
             spec, parameters = self._basis.spec, self._basis.reconstruct(acting_policy.coefficients)
-            observations = today.compute_observations(self._nameplate, hour)[:, : spec.observation_size]
+            observations = today.compute_observations(self._nameplate, hour)
             action = select_actions(spec, parameters, observations).item()
-            setpoints = self._rules.convert_action(action, is_heating, "policy")
-            self.acting_version = acting_policy.version
-        else:
-            setpoints = self._rules.convert_action(BAND_EDGE_ACTION, is_heating, "fallback")
+        setpoints = self._rules.convert_action(action, is_heating, "policy")
+        self.acting_version = acting_policy.version
         return setpoints
 
     def _describe_activity(self, policy: Policy | None, is_free: bool) -> DeviceActivity:
@@ -269,22 +275,30 @@ class BuildingController:
             logger.error("withholding gradients: fault=%s", fault.name)
         self.fault = fault
 
-    def _check_version(self, latest: Policy, today: DayRecord) -> tuple[Choice, Policy | None]:
-        """Return what may act according to the model, and keep the better of the two versions."""
+    def _check_version(self, latest: Policy, today: DayRecord, hour: int) -> _CheckResult | None:
+        """Return what acts from `hour` on, or None for the own thermostat. Keep the better version."""
         best = self._best_policy
         if not (best and latest.min_valid_version <= best.version <= latest.version):
             best, self._best_policy = latest, None
         task, spec = self._get_task(latest), self._basis.spec
         parameters = [self._basis.reconstruct(policy.coefficients) for policy in (best, latest)]
-        days = vary_today(task, create_days([today]), today.start_temperatures[:1])
-        ratings = list(
-            map(days.rate_schedule, (self._schedule or self._rules.plan_own_actions, plan_band_edge))
+        check = TodayCheck(task, create_days([today]), today.start_temperatures[:1])
+        days = check.days
+        own, edge = map(days.run_schedule, (self._schedule or self._rules.plan_own_actions, plan_band_edge))
+        versions = [days.run_policy(spec, values) for values in parameters]
+        limits = create_action_limits(
+            today.compute_past_actions(self._nameplate, hour),
+            *self._rules.get_action_range(bool(today.is_heating)),
         )
-        ratings += [days.rate_policy(spec, values) for values in parameters]
-        choice = Choice(days.choose_controllers(np.array(ratings)).item())
+        proposals = [check.continue_proposal(own, limits), *check.refine_proposals([edge, *versions], limits)]
+        choice = Choice(days.choose_controllers(np.array([item.ratings for item in proposals])).item())
         self._best_policy = best
         if best.version != latest.version:
             general_days = draw_general_days(task)
-            best_rating, latest_rating = (general_days.rate_policy(spec, values) for values in parameters)
+            best_rating, latest_rating = (
+                general_days.run_policy(spec, values).ratings for values in parameters
+            )
             self._best_policy = latest if latest_rating > best_rating else best
-        return choice, (None, None, best, latest)[choice]
+        if choice == Choice.OWN_THERMOSTAT:
+            return None
+        return _CheckResult((None, None, best, latest)[choice], proposals[choice].actions)

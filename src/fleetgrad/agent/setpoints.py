@@ -60,13 +60,18 @@ class SetpointRules:
         self._previous: Setpoints | None = None
         self._override, self._is_heating_override = math.nan, False
 
+    def get_action_range(self, is_heating: bool) -> tuple[float, float]:
+        """Return the lowest and the highest action whose setpoints are within the comfort limits."""
+        low, high = self._min_setpoint - self._preferred, self._max_setpoint - self._preferred
+        low, high = (-high, -low) if is_heating else (low, high)
+        return (low + self._deadband) / SETPOINT_RANGE, high / SETPOINT_RANGE
+
     def convert_action(self, action: float, is_heating: bool, origin: Origin) -> Setpoints:
         """Return the setpoints of `action` within the comfort limits."""
         if not math.isfinite(action):
             raise ValueError(f"action={action} is not finite")
-        low, high = self._min_setpoint - self._preferred, self._max_setpoint - self._preferred
-        low, high = (-high, -low) if is_heating else (low, high)
-        limited_action = min(max(action, (low + self._deadband) / SETPOINT_RANGE), high / SETPOINT_RANGE)
+        low, high = self.get_action_range(is_heating)
+        limited_action = min(max(action, low), high)
         cooling, heating = compute_setpoints(
             np.array(self._preferred),
             np.array(is_heating) if self._has_heating else None,

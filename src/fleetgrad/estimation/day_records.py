@@ -12,6 +12,7 @@ from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, Events, W
 from fleetgrad.estimation.building_model.fitting import BuildingLog
 from fleetgrad.estimation.building_model.observations import Observer
 from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE
 from fleetgrad.estimation.building_model.thermal import compute_heating_limit
 from fleetgrad.protocol.messages import DeviceFault
 
@@ -110,6 +111,13 @@ class DayRecord:
         if self.is_heating is None and self.has_plan:
             is_heating = select_heating_days(nameplate, create_days([self]).forecast)
             self.is_heating = None if is_heating is None else bool(is_heating[0])
+
+    def compute_past_actions(self, nameplate: Nameplate, hour: int) -> FloatArray:
+        """Return the actions that give the setpoints before `hour`, and else NaN, with shape (24, 1)."""
+        preferred = nameplate.preferred_temperature
+        offsets = preferred - self.heating_setpoints if self.is_heating else self.setpoints - preferred
+        offsets[hour:] = np.nan
+        return offsets[:, None] / SETPOINT_RANGE
 
     def compute_observations(self, nameplate: Nameplate, hour: int) -> FloatArray:
         """Return the policy's input at the start of `hour`, with shape (1, observation_size)."""

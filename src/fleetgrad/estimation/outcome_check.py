@@ -20,6 +20,8 @@ _RECOVERY_HOURS, _MIN_RISE = 3, 0.25  # hours and K of a rise of the heating set
 # These two apply to one day, and grow with the square root of the number of days.
 _DISCOMFORT_TOLERANCE = 6.0  # K·h
 _BACKUP_TOLERANCE = 10.0  # kWh per 150 m²
+_MAX_DAY_EXCESS = 2.0
+"""In tolerances. One cold snap that the model misses then costs at most 3 days, and repeated harm 14."""
 
 
 def _exceeds_prediction(values: FloatArray, is_policy: FloatArray, tolerance: float) -> bool:
@@ -31,8 +33,8 @@ def _exceeds_prediction(values: FloatArray, is_policy: FloatArray, tolerance: fl
     is_treated, is_control = (np.isfinite(errors) & (is_policy == flag) for flag in (1, 0))
     bias = max(errors[is_control].mean(), 0) if is_control.sum() >= _MIN_CONTROL_HOUR_COUNT else 0
     excess = np.where(is_treated, errors - bias - _RELATIVE_TOLERANCE * predicted, 0).sum(axis=0)
-    day_counts = 1 + np.arange(len(excess))
-    return bool((excess[::-1].cumsum() > tolerance * np.sqrt(day_counts)).any())
+    totals = np.minimum(excess / tolerance, _MAX_DAY_EXCESS)[::-1].cumsum()
+    return bool((totals > np.sqrt(1 + np.arange(len(totals)))).any())
 
 
 def _predict_backup(

@@ -1,25 +1,28 @@
 """What held-out buildings realize when each controller checks the versions on its own fitted model."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.envs.buildings.task import BuildingTask
-from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
+from fleetgrad.estimation.building_model.baselines import Schedule
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.problem import ControlProblem
 from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.estimation.version_check import (
+    ActionLimits,
     Choice,
+    Proposal,
     RatingDays,
+    TodayCheck,
+    create_action_limits,
     draw_general_days,
     plan_band_edge,
-    vary_today,
 )
 from fleetgrad.policy.spec import PolicySpec
 
@@ -64,7 +67,7 @@ class DeviceChecks:
         building_count: int | None = None,
     ) -> None:
         self._task, self._spec = task, spec
-        self._schedules: list[Schedule] = [schedule or (lambda days: 0 * days.prices), plan_band_edge]
+        self._own_schedule: Schedule = schedule or (lambda days: 0 * days.prices)
         self._indexes = np.arange(episode_count)
         self._sample = self._indexes[: building_count or -(-episode_count // _EPISODES_PER_CHECKED_BUILDING)]
 
@@ -73,45 +76,62 @@ class DeviceChecks:
         return self._task.create_problem("evaluation", self._sample, self._sample)
 
     @cached_property
-    def _rating_days(self) -> tuple[list[RatingDays], RatingDays]:
+    def _checks(self) -> tuple[list[TodayCheck], RatingDays]:
         """Today before and after the announcement of its events, and the general days."""
         own_task, _ = self._task.create_controllers("evaluation").create_own_task(self._sample)
         days, temperatures = self._problem.days, self._problem.initial_state[0]
         no_events = days.events._replace(is_active=np.zeros_like(days.events.is_active))
         plans = (replace(days, events=no_events), days)
-        return [vary_today(own_task, plan, temperatures) for plan in plans], draw_general_days(own_task)
+        return [TodayCheck(own_task, plan, temperatures) for plan in plans], draw_general_days(own_task)
 
-    def rate_version(self, parameters: FloatArray) -> Candidate:
-        (plans, general_days), episodes = self._rating_days, BuildingEpisodes(self._problem)
-        compute_deployed_returns(self._spec, parameters, episodes, HOUR_COUNT)
+    @cached_property
+    def _is_announced(self) -> BoolArray:
+        events = self._problem.days.events
+        is_announced: BoolArray = (events.announcement_hour <= HOURS) & events.is_active.any(axis=0)
+        return is_announced
+
+    def _rate_today(self, propose: Callable[[RatingDays], Proposal], is_own: bool = False) -> Candidate:
+        def adapt_proposal(check: TodayCheck, limits: ActionLimits) -> Proposal:
+            if is_own:
+                return check.continue_proposal(propose(check.days), limits)
+            return check.refine_proposals([propose(check.days)], limits)[0]
+
+        (before, after), is_announced = self._checks[0], self._is_announced
+        early = adapt_proposal(before, create_action_limits(np.full(is_announced.shape, np.nan)))
+        late = adapt_proposal(after, create_action_limits(np.where(is_announced, np.nan, early.actions)))
+        actions = np.where(is_announced, late.actions, early.actions)
         return Candidate(
-            np.array(episodes.actions),
-            np.array([days.rate_policy(self._spec, parameters) for days in plans]),
-            general_days.rate_policy(self._spec, parameters),
+            actions, np.array([early.ratings, late.ratings]), np.full(len(self._sample), -np.inf)
         )
 
-    def _rate_schedule(self, schedule: Schedule) -> Candidate:
-        ratings = np.array([days.rate_schedule(schedule) for days in self._rating_days[0]])
-        actions = plan_schedule_actions(schedule, self._problem.days)
-        return Candidate(actions, ratings, np.full(len(self._sample), -np.inf))
+    def rate_version(self, parameters: FloatArray) -> Candidate:
+        actions, day_ratings, _ = self._rate_today(lambda days: days.run_policy(self._spec, parameters))
+        if not self._problem.buildings.nameplate.is_home:  # the policy acts on each hour's observations
+            episodes = BuildingEpisodes(self._problem)
+            compute_deployed_returns(self._spec, parameters, episodes, HOUR_COUNT)
+            actions = np.array(episodes.actions)
+        return Candidate(actions, day_ratings, self._checks[1].run_policy(self._spec, parameters).ratings)
 
     def compute_realizations(self, versions: Sequence[RatedVersion]) -> list[Realization]:
         """Return the outcome at each of the successive `versions`, which are all that the controllers see.
 
         A controller that changes its choice at an announcement takes the new candidate's remaining actions.
         """
-        own, edge = map(self._rate_schedule, self._schedules)
+        own = self._rate_today(lambda days: days.run_schedule(self._own_schedule), is_own=True)
+        edge = self._rate_today(lambda days: days.run_schedule(plan_band_edge))
         best = absent = edge._replace(day_ratings=np.full_like(edge.day_ratings, -np.inf))
         all_days = self._task.create_problem("evaluation", self._indexes, self._indexes)
         references = [all_days.compute_schedule_returns(plan_band_edge(all_days.days))]
-        is_announced, realizations = self._problem.days.events.announcement_hour <= HOURS, []
+        realizations = []
         for returns, latest, follows_rollback in versions:
             candidates = (own, edge, best := absent if follows_rollback else best, latest)
             early_choices, late_choices = (
-                days.choose_controllers(np.array([candidate.day_ratings[index] for candidate in candidates]))
-                for index, days in enumerate(self._rating_days[0])
+                check.days.choose_controllers(
+                    np.array([candidate.day_ratings[index] for candidate in candidates])
+                )
+                for index, check in enumerate(self._checks[0])
             )
-            choices = np.where(is_announced, late_choices, early_choices)
+            choices = np.where(self._is_announced, late_choices, early_choices)
             actions = np.choose(choices, [candidate.actions for candidate in candidates])
             references.append(returns)
             estimate = _estimate_mean(self._problem.compute_schedule_returns(actions), references)

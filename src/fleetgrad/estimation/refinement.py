@@ -1,0 +1,60 @@
+"""Adapts a day's actions to one home, by gradient ascent of the return on its fitted model.
+
+The shared policy observes only the nameplate. The model also has the thermostat's offset, droop and swing,
+the equipment's real output and the thermal mass.
+"""
+
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem, Transition
+
+MAX_ACTION_CHANGE = 1.5 / SETPOINT_RANGE
+_STEP_COUNT = 12
+_FIRST_STEP_SIZE = 0.35 / SETPOINT_RANGE
+_ACTION_NOISE = 0.15 / SETPOINT_RANGE
+"""Smooths the return, whose slope jumps wherever a stage starts or saturates."""
+_MOMENTUM_DECAY, _SQUARE_DECAY = 0.6, 0.9
+
+
+def compute_action_gradients(problem: ControlProblem, actions: FloatArray) -> FloatArray:
+    """Return the derivative of each row's return with respect to `actions`, with shape (24, rows)."""
+    states, transitions = [problem.initial_state], list[Transition]()
+    for hour in range(HOUR_COUNT):
+        discomfort = transitions[-1].discomfort if hour else 0.0
+        transitions.append(problem.advance_hour(hour, states[-1], actions[hour], discomfort))
+        states.append(transitions[-1].state)
+    gradients, ones = np.empty_like(actions), np.ones(actions.shape[1])
+    carried_gradients = np.zeros((len(states[0]) + 1, len(ones)))
+    for hour in reversed(range(HOUR_COUNT)):
+        gradients[hour] = problem.backpropagate_hour(
+            hour, states[hour], actions[hour], transitions[hour], ones, 0 * ones, carried_gradients
+        )
+    return gradients
+
+
+def refine_actions(
+    problem: ControlProblem, actions: FloatArray, min_actions: FloatArray, max_actions: FloatArray
+) -> FloatArray:
+    """Return better actions within the limits and `MAX_ACTION_CHANGE`, by projected steps of Adam.
+
+    Arrays have shape (24, buildings). Each building has the same number of adjacent rows in `problem`, and
+    its result does not depend on the other buildings.
+    """
+    building_count, rng = actions.shape[1], np.random.default_rng(0)
+    day_count = problem.initial_state.shape[1] // building_count
+    low, high = (np.clip(actions + sign * MAX_ACTION_CHANGE, min_actions, max_actions) for sign in (-1, 1))
+    actions, momentum, squares = np.clip(actions, low, high), np.zeros_like(actions), np.zeros_like(actions)
+    for step in range(_STEP_COUNT):
+        noise = _ACTION_NOISE * rng.standard_normal((HOUR_COUNT, 1, day_count // 2))
+        samples = actions[..., None] + np.concatenate([noise, -noise], axis=2)
+        gradients = compute_action_gradients(problem, samples.reshape(HOUR_COUNT, -1))
+        gradients = gradients.reshape(samples.shape).mean(axis=2)
+        momentum += (1 - _MOMENTUM_DECAY) * (gradients - momentum)
+        squares += (1 - _SQUARE_DECAY) * (gradients**2 - squares)
+        scales = np.sqrt(squares / (1 - _SQUARE_DECAY ** (step + 1))) + 1e-9
+        actions = np.clip(
+            actions + _FIRST_STEP_SIZE * (1 - step / _STEP_COUNT) * momentum / scales, low, high
+        )
+    return actions
