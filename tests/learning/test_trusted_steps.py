@@ -137,6 +137,21 @@ def test_only_a_repeated_rollback_requires_an_operator():
     assert not train_until_rollback(fleet).requires_operator
 
 
+def test_repeated_rollback_restores_the_trusted_version_and_not_the_safe_one():
+    fleet = Fleet(min_step_fraction=1)
+    fleet.train_policy(10)
+    train_until_rollback(fleet)
+    state = decode_optimizer_state(fleet.context.optimizer_state, fleet.context.parent_version)
+    assert 0 < state.trusted_version < state.safe_version
+    assert train_until_rollback(fleet).rollback_version == state.trusted_version
+
+
+@pytest.mark.parametrize(("trusted_return", "expected_version"), [(-1.0, 5), (-3.0, 2)])
+def test_fallback_version_is_never_worse_than_the_first(trusted_return, expected_version):
+    returns = np.tile([[-9.0], [-2.0], [trusted_return]], 8)
+    assert check_version(OptimizerState(7, 2, 5, 8), 9, returns).fallback_version == expected_version
+
+
 def test_optimizer_state_of_release_0_5_keeps_its_baseline_versions():
     data = struct.pack("<BIQQQQ", 4, 700, 1, 650, 690, 55)
     assert decode_optimizer_state(data, 900) == OptimizerState(700, 1, 650, 690)

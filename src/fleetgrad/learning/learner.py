@@ -179,14 +179,18 @@ class NaturalGradientLearner:
 
 
 def _create_rollback(reference: Reference, result: StepResult) -> StepResult:
-    (state, loss_ratio, _), version = reference.check, reference.context.parent_version
+    check, version = reference.check, reference.context.parent_version
+    is_repeated = check.state.rollback_version > max(version - REPEATED_ROLLBACK_VERSIONS, 0)
+    state = check.state._replace(rollback_version=version + 1)
+    if is_repeated:
+        state = state._replace(trusted_version=check.fallback_version, safe_version=check.fallback_version)
     return replace(
         result,
         pause_reason=(
             f"simulator_fall: on the learner's simulator, version {version} is "
-            f"{loss_ratio:.1f} times the tolerance below version {state.trusted_version}"
+            f"{check.loss_ratio:.1f} times the tolerance below version {check.state.trusted_version}"
         ),
         rollback_version=state.safe_version,
-        requires_operator=state.rollback_version > max(version - REPEATED_ROLLBACK_VERSIONS, 0),
-        optimizer_state=encode_optimizer_state(state._replace(rollback_version=version + 1)),
+        requires_operator=is_repeated,
+        optimizer_state=encode_optimizer_state(state),
     )

@@ -29,6 +29,8 @@ class VersionCheck(NamedTuple):
     """The lower confidence bound on the loss against the trusted version, divided by the tolerance."""
     loss_bound: float
     """The upper confidence bound on that loss, as a fraction of the root-mean-square return."""
+    fallback_version: int
+    """The better of the trusted and the first version. The safe version may be worse than both."""
 
     def requires_rollback(self, version: int) -> bool:
         age = version - self.state.safe_version
@@ -55,11 +57,13 @@ def check_version(state: OptimizerState, version: int, returns: FloatArray) -> V
     tolerance = return_tolerance * magnitude + _GAIN_TOLERANCE * abs(trusted - first)
     unexplained_loss = loss - (max([trusted, *opposite]) - trusted)
     is_safe = unexplained_loss + standard_error <= _SAFE_LOSS_RATIO * tolerance
+    fallback_version = state.trusted_version if trusted > first else state.first_version
     state = state._replace(
         trusted_version=version if loss + margin < 0 else state.trusted_version,
         safe_version=version if is_safe else state.safe_version,
     )
-    return VersionCheck(state, max(unexplained_loss - margin, 0) / tolerance, (loss + margin) / magnitude)
+    loss_ratio = max(unexplained_loss - margin, 0) / tolerance
+    return VersionCheck(state, loss_ratio, (loss + margin) / magnitude, fallback_version)
 
 
 def is_simulator_contradicted(rows: FloatArray, scales: FloatArray, simulator_rows: FloatArray) -> bool:
