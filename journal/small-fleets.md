@@ -29,4 +29,17 @@ The other remains. A usual round of `inventory` has a bound of 30%, so its searc
 | The fixed searches, with the rounding error | 12.3 to 12.9 | 8.3 to 12.8 |
 | Both sets of searches, after 1 hour | 11.9 to 12.9 | 11.5 to 13.8 |
 
-After 1 hour on other seeds, the fixed searches did restore `harm_rarest_group` (13.0 to 13.4). The next thing to try is to scale the searches only in rounds of a few dozen rows, now that the rounding is right.
+After 1 hour on other seeds, the fixed searches did restore `harm_rarest_group` (13.0 to 13.4).
+
+## Only small rounds follow the bound
+
+The searches now scale only in rounds of at most 64 rows. In a larger round, 20% adversaries exceed 28% of the rows in under one round of twenty.
+These are gains under `harm_rarest_group`, as the mean of the last three evaluations of one hour:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | Mean |
+|---|---|---|---|---|---|---|---|
+| Release 0.5.0 | 13.28 | 12.42 | 13.03 | 13.54 | 12.78 | 13.13 | 13.03 |
+| Scaled in every round | 12.45 | 12.57 | 12.21 | 12.93 | 12.28 | 12.40 | 12.47 |
+| **Fixed searches** | 13.24 | 12.62 | 13.41 | 12.83 | 13.04 | 13.13 | 13.05 |
+
+Adding the scaled search to the three fixed ones gave 12.9 and 12.2 after 3 hours on seeds 1 and 2, against 13.2 and 12.5 without it.

@@ -247,3 +247,15 @@ def test_coalition_of_the_adversary_bound_is_found_among_ten_rows(adversary_coun
     weights = aggregate_rows(rows, scales, basis, np.random.default_rng(0)).weights
     assert weights[:adversary_count].max() < 0.5
     assert weights[adversary_count:].min() == 1
+
+
+def test_loose_adversary_bound_does_not_hide_a_coalition_in_a_large_round():
+    rows = draw_rows(200)
+    rows[:32] -= np.linspace(0.35, 0.7, 32, dtype=np.float32)[:, None] * AXES[50]
+    bases = [WeightingBasis(AXES[:0], 0 * AXES[:1], adversary_bound) for adversary_bound in (40, 64)]
+    expected, weights = (
+        aggregate_rows(rows, 1 / compute_row_norms(rows), basis, np.random.default_rng(0)).weights
+        for basis in bases
+    )
+    assert expected[:32].mean() < 0.5
+    np.testing.assert_array_equal(weights, expected)

@@ -10,6 +10,8 @@ from fleetgrad.learning.defence.covariance import Covariance
 _USUAL_FRACTION = 0.2
 _SEARCH_COUNT = 3
 """The search for one fraction finds groups of 0.7 to 1.4 times that size. Each has half the previous one."""
+_MAX_SMALL_ROUND_ROW_COUNT = 64
+"""Only a small round scales its searches to the adversary bound. In a larger one, they would miss a fifth."""
 _MIN_GAP = 0.18
 """Plus one over the square root of the row count. A perfectly separated group has a gap of one."""
 _GAP_EXPONENT = 12
@@ -41,7 +43,7 @@ class Coalition(NamedTuple):
 
 
 def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fraction: float) -> list[Coalition]:
-    """Return for some sizes up to `max_fraction` the group with the widest gap, if it exceeds the minimum.
+    """Return for each of several sizes the group with the widest gap, if it exceeds the minimum.
 
     From each start, the top rows are labelled as the group, and a ridge regression of the labels gives the
     next scores. A row's score is its leave-one-out prediction: with fewer rows than columns, the fitted
@@ -51,8 +53,9 @@ def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fracti
     leverages = hat_matrix.diagonal()
     predictor = (hat_matrix - np.diag(leverages)) / (1 - leverages)[:, None]
     starts = np.hstack([covariance.row_axes[:, -_START_AXIS_COUNT:], start_scores])
+    largest_fraction = min(max_fraction, 0.5) / 1.4 if len(starts) <= _MAX_SMALL_ROUND_ROW_COUNT else 0
     coalitions = []
-    for fraction in max(min(max_fraction, 0.5) / 1.4, _USUAL_FRACTION) / 2 ** np.arange(_SEARCH_COUNT):
+    for fraction in max(largest_fraction, _USUAL_FRACTION) / 2 ** np.arange(_SEARCH_COUNT):
         scores, boundary = np.hstack([starts, -starts]), int((1 - fraction) * len(starts))
         for _ in range(_ITERATIONS):
             labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(fraction)
