@@ -10,10 +10,10 @@ from typing import Any
 
 from fleetgrad.bench.simulate import run_simulate_benchmark
 from fleetgrad.learning import learner, modes, reference
+from fleetgrad.learning.prefetch import PrefetchingSimulator
 from fleetgrad.learning.states import States
 from fleetgrad.simulation import virtual
 from fleetgrad.simulation.learner_host import LearnerHost, LearnerRuntime
-from fleetgrad.simulation.parallel_simulator import ParallelSimulator
 from fleetgrad.simulation.report import RunRecorder
 from fleetgrad.simulation.virtual_fleet import VirtualFleet
 
@@ -34,7 +34,7 @@ PHASES = {
     reference: ["States", "create_metric", "compute_displacements"],
     modes: ["TrustedStep"],
     States: ["compute_fisher"],
-    ParallelSimulator: ["sample_observations", "_receive_results"],
+    PrefetchingSimulator: ["prefetch_results", "sample_observations", "get_episodes", "create_replay"],
 }
 MIN_PRINTED_SECONDS = 0.2
 durations: defaultdict[str, list[float]] = defaultdict(list)

@@ -1,7 +1,7 @@
 """Array type aliases, and row-wise work on large matrices."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from typing import Any, TypeAlias, TypeVar
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 FloatArray: TypeAlias = NDArray[np.floating[Any]]
 IntArray: TypeAlias = NDArray[np.integer[Any]]
 BoolArray: TypeAlias = NDArray[np.bool_]
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 MAX_SERIAL_ROW_COUNT = 4096
@@ -35,10 +36,22 @@ def process_row_chunks(
         return [process_chunk(slice(0, row_count))]
     chunk_row_count = max(_CHUNK_ROW_COUNT // width_ratio, 1)
     chunks = [slice(start, start + chunk_row_count) for start in range(0, row_count, chunk_row_count)]
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "rows") as executor:
-        group_size = -(-len(chunks) // _MAX_TASK_COUNT)
-        groups = [chunks[start : start + group_size] for start in range(0, len(chunks), group_size)]
-        return list(chain(*executor.map(lambda group: list(map(process_chunk, group)), groups)))
+    group_size = -(-len(chunks) // _MAX_TASK_COUNT)
+    groups = [chunks[start : start + group_size] for start in range(0, len(chunks), group_size)]
+    return list(chain(*map_in_threads(lambda group: list(map(process_chunk, group)), groups)))
+
+
+def count_threads() -> int:
+    return min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
+
+
+def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
+    """Apply a `function` that spends its time in NumPy, which releases the GIL."""
+    items = list(items)
+    if (thread_count := min(count_threads(), len(items))) <= 1:
+        return list(map(function, items))
+    with ThreadPoolExecutor(thread_count, "rows") as executor:
+        return list(executor.map(function, items))
 
 
 def compute_rows(compute_chunk: Callable[[slice], FloatArray], row_count: int, width: int) -> FloatArray:

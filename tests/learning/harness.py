@@ -81,10 +81,10 @@ class SparseTask(TrackingTask):
 class Fleet:
     """Forty agents that all submit in every round."""
 
-    def __init__(self, task=None, **settings):
+    def __init__(self, task=None, policy=None, **settings):
         self.task = task or TrackingTask()
         self.config = LearningConfig(episodes_per_gradient=16, **settings)
-        self.basis = create_basis(PolicyConfig(hidden_sizes=(12, 12), block_count=4), self.task)
+        self.basis = create_basis(policy or PolicyConfig(hidden_sizes=(12, 12), block_count=4), self.task)
         self.versions = {0: Coefficients(self.basis.spec.block_size)}
         self.context = StepContext(0, 0, self, b"")
         self.rng = np.random.default_rng(0)

@@ -5,17 +5,20 @@ import pytest
 
 from fleetgrad.config.scenario import create_scenario
 from fleetgrad.learning.interface import StepContext
+from fleetgrad.learning.prefetch import PrefetchingSimulator, ThreadRunner
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.simulation.batches import TARGET_BATCH_COUNT, RoutedJob, split_jobs
 from fleetgrad.simulation.gradients import GradientJob, Trainer
-from fleetgrad.simulation.parallel_simulator import ParallelSimulator, SimulatorWorker
+from fleetgrad.simulation.parallel_simulator import ProcessRunner, SimulatorWorker
 from fleetgrad.simulation.process_plan import ProcessPlan, plan_processes
 from fleetgrad.simulation.workers import ClaimCounter, WorkerPool
 
 
-def test_other_processes_compute_every_batch_of_a_step_with_the_same_result(tmp_path, monkeypatch):
+def test_other_threads_and_processes_compute_every_batch_of_a_step_with_the_same_result(
+    tmp_path, monkeypatch
+):
     trainer = Trainer(create_scenario({"policy.hidden_sizes": [8]}))
     config, block_size = trainer.scenario.learning, trainer.basis.spec.block_size
     policies = [Coefficients(block_size).add_deltas({0: np.full(block_size, value)}) for value in range(6)]
@@ -23,16 +26,21 @@ def test_other_processes_compute_every_batch_of_a_step_with_the_same_result(tmp_
 
     def compute_results(simulator):
         reference = Reference(config, simulator, context, seed=1)
-        moved_rows = reference.estimate_simulator_rows(reference.add_step(np.full(block_size, 0.01)))
+        moved_rows = (
+            reference.estimate_rows_after_step(np.full(block_size, 0.01)),
+            reference.estimate_rows_at_version(2),
+        )
         return reference.simulator_rows, reference.displacements, reference.check.loss_bound, moved_rows
 
-    expected = compute_results(Simulator(config, trainer.basis, trainer.task))
-    monkeypatch.delattr(Simulator, "estimate_gradients")
-    monkeypatch.delattr(Simulator, "get_episodes")
+    arguments = config, trainer.basis, trainer.task
+    expected = compute_results(Simulator(*arguments))
+    threaded_simulator = PrefetchingSimulator(*arguments, ThreadRunner(Simulator(*arguments), 2))
+    np.testing.assert_equal(compute_results(threaded_simulator), expected)
+    for name in ("estimate_gradients", "get_episodes", "linearize_batch"):
+        monkeypatch.delattr(Simulator, name)
     with WorkerPool(SimulatorWorker, [(trainer.scenario, claims := ClaimCounter())] * 2) as pool:
-        np.testing.assert_equal(
-            compute_results(ParallelSimulator(trainer, pool, tmp_path / "calls")), expected
-        )
+        simulator = PrefetchingSimulator(*arguments, ProcessRunner(pool, tmp_path / "calls"))
+        np.testing.assert_equal(compute_results(simulator), expected)
     assert not claims.claim_number(0)
 
 

@@ -111,7 +111,7 @@ class NaturalGradientLearner:
         base_parameters = reference.get_parameters(base_version)
         step_sizes = self._compute_step_sizes(reference, len(batch.base_versions), base_version)
         proposal = reference.step_rule.propose_step(aggregate, *step_sizes)
-        distance = self._choose_distance(reference, proposal, base_parameters)
+        distance = self._choose_distance(reference, proposal, base_version)
         values = reference.metric.unwhiten_step(distance * proposal.direction)
         delta, divergence = limit_step(self._config, reference, base_parameters, values, rng)
         return delta, distance, divergence
@@ -141,9 +141,7 @@ class NaturalGradientLearner:
             retained_members = reference.member_indexes[selected].tolist()
         return state._replace(step_index=state.step_index + 1, retained_members=tuple(retained_members))
 
-    def _choose_distance(
-        self, reference: Reference, proposal: Proposal, base_parameters: FloatArray
-    ) -> float:
+    def _choose_distance(self, reference: Reference, proposal: Proposal, base_version: int) -> float:
         """Return the multiple of the proposal's direction to move by: at most its `step_size`."""
         config, direction = self._config, proposal.direction
         max_increment = (2 * config.max_increment_divergence) ** 0.5 / max(
@@ -153,14 +151,16 @@ class NaturalGradientLearner:
         if config.corrective_steps == 0:
             return increment
 
-        def compute_slope(parameters: FloatArray) -> float:
-            rows = reference.estimate_simulator_rows(parameters)
+        def compute_slope(rows: FloatArray) -> float:
             return self._simulator.signal_ratio * float(np.mean(rows @ proposal.sensitivity))
 
-        values, base_slope = reference.metric.unwhiten_step(direction), compute_slope(base_parameters)
+        values = reference.metric.unwhiten_step(direction)
+        base_slope = compute_slope(reference.estimate_rows_at_version(base_version))
         return take_corrective_steps(
             proposal.slope,
-            lambda distance: compute_slope(reference.add_step(distance * values)) - base_slope,
+            lambda distance: (
+                compute_slope(reference.estimate_rows_after_step(distance * values)) - base_slope
+            ),
             increment,
             config.corrective_steps,
         )

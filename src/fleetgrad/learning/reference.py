@@ -20,7 +20,7 @@ from fleetgrad.policy.quantizer import get_relative_noise
 _COMPARED_STATE_COUNT = 512
 """Policies are compared on this many of the states."""
 _CORRECTIVE_BATCH_COUNT = 2
-"""These batches run again after the close, to measure how the gradient changes along a step."""
+"""These batches measure how the gradient changes along a step."""
 
 
 class Reference:
@@ -43,15 +43,24 @@ class Reference:
         episode_seed = int(np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63))
 
         self._batches = simulator.draw_batches(state.retained_members, rng)
+        self._corrective_batches = self._batches[:_CORRECTIVE_BATCH_COUNT]
         self.member_indexes = np.concatenate([batch.member_indexes for batch in self._batches])
-        simulator.prefetch_results(
-            self._list_gradient_calls(self.parameters, self._batches),
-            [(policy, episode_seed) for policy in (parent, *anchors)],
-        )
+        check_plan = mode.plan_check(CheckPlan([parent, first, trusted], [episode_seed]), rng)
+        check_calls = list(product(check_plan.policies, check_plan.seeds))
+        gradient_calls = self._list_gradient_calls(self.parameters, self._batches)
+        linearization_calls = gradient_calls[:_CORRECTIVE_BATCH_COUNT] if simulator.is_linearizable else []
+        if not linearization_calls:  # if most agents used the previous version, its gradients are needed too
+            previous_parameters = self.get_parameters(max(version - 1, state.first_version))
+            gradient_calls += self._list_gradient_calls(previous_parameters, self._corrective_batches)
+        episode_calls = [*product([parent, *anchors], [episode_seed]), *check_calls]
+        simulator.prefetch_results(gradient_calls, episode_calls, linearization_calls)
 
         observations = simulator.sample_observations(self.parameters, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
         self.states = states.select_first(_COMPARED_STATE_COUNT)
+        self.metric = create_metric(
+            states.compute_fisher(), config.damping, get_relative_noise(self.basis.spec)
+        )
         displacements = compute_displacements(simulator, parent, anchors, self.states, episode_seed, rng)
         gradients = self._estimate_gradients(self.parameters, self._batches)
         norms = compute_row_norms(gradients)
@@ -59,19 +68,10 @@ class Reference:
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
         self.norm_bound = mode.compute_norm_bound(second_moment, norms, config.false_rejection_probability)
 
-        check_plan = mode.plan_check(CheckPlan([parent, first, trusted], [episode_seed]), rng)
-        check_calls = list(product(check_plan.policies, check_plan.seeds))
-        # If most agents used the previous version, the corrective steps need its gradients too.
-        previous_parameters = self.get_parameters(max(version - 1, state.first_version))
-        simulator.prefetch_results(
-            self._list_gradient_calls(previous_parameters, self._batches[:_CORRECTIVE_BATCH_COUNT]),
-            check_calls,
-        )
-        noise = get_relative_noise(self.basis.spec)
-        self.metric = create_metric(states.compute_fisher(), config.damping, noise)
         self.displacements = self.metric.whiten_gradients(displacements)
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
+        self._replay = simulator.create_replay(linearization_calls)
         returns = [simulator.get_episodes(*call).returns for call in check_calls]
         self.check = check_version(state, version, np.reshape(returns, (len(check_plan.policies), -1)))
 
@@ -82,12 +82,27 @@ class Reference:
         """Return the parameters after a change of the active block's real coefficients by `values`."""
         return self.parameters + self.basis.expand(values, self.context.block_index)
 
-    def estimate_simulator_rows(self, parameters: FloatArray) -> FloatArray:
-        """Return the rows of the first members at `parameters`, always on the same episodes and noise."""
-        batches = self._batches[:_CORRECTIVE_BATCH_COUNT]
-        if np.array_equal(parameters, self.parameters):
-            return self.simulator_rows[: sum(len(batch.member_indexes) for batch in batches)]
-        return self._convert_to_rows(self._estimate_gradients(parameters, batches))
+    def estimate_rows_after_step(self, values: FloatArray) -> FloatArray:
+        """Return the first members' rows after `add_step(values)`, always on the same episodes and noise."""
+        if not values.any():
+            return self.simulator_rows[: sum(len(batch.member_indexes) for batch in self._corrective_batches)]
+        if self._replay:
+            return self._convert_to_rows(self._replay.estimate_directions(values))
+        return self._convert_to_rows(
+            self._estimate_gradients(self.add_step(values), self._corrective_batches)
+        )
+
+    def estimate_rows_at_version(self, version: int) -> FloatArray:
+        """Return the same rows at an earlier version. The replay is accurate only within one step."""
+        context = self.context
+        policy, parent = map(context.history.get_coefficients, (version, context.parent_version))
+        deltas = policy.compute_deltas_from(parent)
+        delta = deltas.pop(context.block_index, np.zeros(self.basis.spec.block_size, np.int32))
+        if context.parent_version - version <= 1 and not deltas:
+            return self.estimate_rows_after_step(delta * self.basis.spec.lattice_step)
+        return self._convert_to_rows(
+            self._estimate_gradients(self.get_parameters(version), self._corrective_batches)
+        )
 
     def _estimate_gradients(self, parameters: FloatArray, batches: list[MemberBatch]) -> FloatArray:
         calls = self._list_gradient_calls(parameters, batches)

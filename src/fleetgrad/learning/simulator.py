@@ -12,6 +12,7 @@ from fleetgrad.envs.task import Task
 from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
+from fleetgrad.learning.linearization import EpisodeReplay, Linearization, is_linearizable, linearize_episodes
 from fleetgrad.learning.modes import choose_mode
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
@@ -44,7 +45,7 @@ class SampledEpisodes(NamedTuple):
 
 
 GradientCall = tuple[FloatArray, int, MemberBatch]
-"""The arguments of `Simulator.estimate_gradients`."""
+"""The arguments of `Simulator.estimate_gradients` and `Simulator.linearize_batch`."""
 EpisodeCall = tuple[Coefficients, int]
 """The arguments of `Simulator.get_episodes`."""
 
@@ -59,6 +60,7 @@ class Simulator:
         )
         self.signal_ratio: float = (config.episodes_per_gradient / _EPISODES_PER_MEMBER) ** 0.5
         """The mean of an agent's normalized gradient over that of a member here, which has other episodes."""
+        self.is_linearizable = is_linearizable(basis.spec, task, _MEMBERS_PER_BATCH * _EPISODES_PER_MEMBER)
         self.get_parameters = lru_cache(_CACHED_VERSION_COUNT)(basis.reconstruct)
         episode_count = min(max(_STEP_COUNT // task.horizon, _MIN_EPISODE_COUNT), _MAX_EPISODE_COUNT)
         # A cached method would form a reference cycle, and keep the memory of every earlier job.
@@ -67,7 +69,10 @@ class Simulator:
         )
 
     def prefetch_results(
-        self, gradient_calls: Sequence[GradientCall], episode_calls: Sequence[EpisodeCall] = ()
+        self,
+        gradient_calls: Sequence[GradientCall],
+        episode_calls: Sequence[EpisodeCall] = (),
+        linearization_calls: Sequence[GradientCall] = (),
     ) -> None:
         """Announce calls that may follow. A subclass can compute them in parallel."""
 
@@ -122,6 +127,19 @@ class Simulator:
         rows = np.concatenate(blocks)
         rows[~np.isfinite(rows).all(axis=1)] = 0
         return rows
+
+    def linearize_batch(
+        self, parameters: FloatArray, block_index: int, batch: MemberBatch
+    ) -> Linearization | None:
+        members, rng = batch.member_indexes.repeat(_EPISODES_PER_MEMBER), np.random.default_rng(batch.seed)
+        return linearize_episodes(self.basis, parameters, block_index, self._task, members, rng)
+
+    def create_replay(self, calls: Sequence[GradientCall]) -> EpisodeReplay | None:
+        """Return None unless there are `calls`, and each has a linearization."""
+        parts = [part for call in calls if (part := self.linearize_batch(*call))]
+        return (
+            EpisodeReplay(self._task, parts, _EPISODES_PER_MEMBER) if 0 < len(parts) == len(calls) else None
+        )
 
 
 def _sample_episodes(

@@ -9,8 +9,9 @@ from fleetgrad.config.scenario import Scenario
 from fleetgrad.coordinator.rounds import create_step_context
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.learning.prefetch import PrefetchingSimulator
 from fleetgrad.simulation.gradients import Trainer
-from fleetgrad.simulation.parallel_simulator import ParallelSimulator, SimulatorWorker
+from fleetgrad.simulation.parallel_simulator import ProcessRunner, SimulatorWorker
 from fleetgrad.simulation.process_plan import ProcessPlan
 from fleetgrad.simulation.workers import ClaimCounter, WorkerPool
 from fleetgrad.storage.archive import Archive
@@ -26,15 +27,14 @@ class LearnerRuntime:
         self._trainer, self._archive = Trainer(scenario), Archive(archive_path, read_only=True)
         arguments = [(scenario, claims)] * plan.simulator_count
         self.pool = WorkerPool(SimulatorWorker, arguments, [[core] for core in plan.simulator_cores])
-        calls_path = archive_path.with_name("simulator-calls.pickle")
-        self._simulator = ParallelSimulator(self._trainer, self.pool, calls_path) if arguments else None
+        self._runner = ProcessRunner(self.pool, archive_path.with_name("simulator-calls.pickle"))
 
     def prepare_step(self, replaces_learner: bool) -> None:
         trainer, scenario = self._trainer, self._trainer.scenario
         if replaces_learner:
-            self.learner = create_learner(
-                scenario.learning, trainer.basis, trainer.task, scenario.seed, self._simulator
-            )
+            arguments = scenario.learning, trainer.basis, trainer.task
+            simulator = PrefetchingSimulator(*arguments, self._runner) if self.pool.worker_count else None
+            self.learner = create_learner(*arguments, scenario.seed, simulator)
         self._archive.refresh_state()
         self.learner.prepare_step(create_step_context(self._archive))
 

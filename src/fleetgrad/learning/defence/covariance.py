@@ -1,6 +1,9 @@
 """The covariance of a round's rows, held through their Gram matrix."""
 
+from functools import cached_property
+
 import numpy as np
+from scipy.linalg import eigh, lu_factor, lu_solve
 
 from fleetgrad.arrays import FloatArray
 
@@ -13,18 +16,21 @@ class Covariance:
 
     def __init__(self, deviations: FloatArray) -> None:
         self._deviations = deviations
-        variances, self.row_axes = np.linalg.eigh(deviations @ deviations.T / len(deviations))
-        self._variances = np.maximum(variances, 0)
+        self._gram = deviations @ deviations.T / len(deviations)
+
+    @cached_property
+    def row_axes(self) -> FloatArray:
+        """The Gram matrix's eigenvectors as columns, by ascending variance."""
+        axes: FloatArray = eigh(self._gram, driver="evd", check_finite=False)[1]
+        return axes
 
     def compute_hat_matrix(self) -> FloatArray:
         """Return the matrix that maps labels to the fitted values of `regress_labels`."""
-        matrix: FloatArray = self.row_axes * (self._variances / (self._variances + RIDGE)) @ self.row_axes.T
-        return matrix
+        return self._solve_damped(RIDGE, self._gram)
 
     def regress_labels(self, labels: FloatArray, min_ridge: float = 0) -> FloatArray:
         """Return (S + ridge I)^-1 deviations^T labels / n, for the larger of RIDGE and `min_ridge`."""
-        ridge = max(RIDGE, min_ridge)
-        coefficients = self.row_axes @ (labels @ self.row_axes / (self._variances + ridge))
+        coefficients = self._solve_damped(max(RIDGE, min_ridge), labels)
         result: FloatArray = coefficients @ self._deviations / len(labels)
         return result
 
@@ -33,3 +39,8 @@ class Covariance:
         return vector - self.regress_labels(
             self._deviations @ vector, max(min_ridge, 2 / len(self._deviations))
         )
+
+    def _solve_damped(self, ridge: float, values: FloatArray) -> FloatArray:
+        damped = self._gram + ridge * np.eye(len(self._gram), dtype=self._gram.dtype)
+        solution: FloatArray = lu_solve(lu_factor(damped, check_finite=False), values, check_finite=False)
+        return solution

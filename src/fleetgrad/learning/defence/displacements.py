@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import FloatArray, map_in_threads
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.learning.states import States
@@ -39,7 +39,7 @@ def compute_displacements(
     """
 
     def compute_anchor_outputs(states: States) -> FloatArray:
-        return np.array([states.compute_outputs(simulator.get_parameters(anchor)) for anchor in anchors])
+        return np.array(map_in_threads(states.compute_outputs, map(simulator.get_parameters, anchors)))
 
     displacements = states.compute_displacements(compute_anchor_outputs(states))
     episodes = simulator.get_episodes(parent, episode_seed)

@@ -13,6 +13,7 @@ from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.learning.prefetch import create_threaded_simulator
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.round_clock import get_round_wall_seconds
@@ -53,7 +54,8 @@ class JobLearner:
                 self._learner = None
                 gc.collect()  # an environment may have reference cycles, and full collections are rare
                 job = load_job(read_job(self._archive), state.spec)
-                self._learner = create_learner(job.config.learning, job.basis, job.task, self._seed)
+                arguments = job.config.learning, job.basis, job.task
+                self._learner = create_learner(*arguments, self._seed, create_threaded_simulator(*arguments))
                 self._job_index = state.job_index
             return self._learner
 
