@@ -15,8 +15,8 @@ BoolArray: TypeAlias = NDArray[np.bool_]
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-MAX_SERIAL_ROW_COUNT = 4096
-_CHUNK_ROW_COUNT = 512
+MAX_SERIAL_ROW_COUNT = 1024
+_CHUNK_ROW_COUNT = 384
 """The temporaries of a chunk stay in the cache, and the allocator reuses them without page faults."""
 _MAX_THREAD_COUNT = 8
 _MAX_TASK_COUNT = 32

@@ -10,7 +10,7 @@ import pytest
 
 from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.rounds import compute_round
-from fleetgrad.coordinator.row_statistics import compute_row_statistics
+from fleetgrad.coordinator.row_statistics import RowComparison, standardize_statistics
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
@@ -220,7 +220,9 @@ def test_device_of_a_mostly_offline_fleet_is_silent_only_after_a_lease():
 def test_statistics_are_finite_for_degenerate_rows(scales):
     rows = np.outer(scales, np.ones(8)).astype(np.float32)
     for simulator_rows in (None, np.zeros((2, 8), np.float32), np.eye(8, dtype=np.float32)):
-        assert np.isfinite(compute_row_statistics(rows, simulator_rows)).all()
+        assert np.isfinite(
+            standardize_statistics(RowComparison(rows, simulator_rows).measure_own_rows())
+        ).all()
 
 
 def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):

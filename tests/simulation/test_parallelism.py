@@ -28,7 +28,7 @@ def test_other_threads_and_processes_compute_every_batch_of_a_step_with_the_same
         reference = Reference(config, simulator, context, seed=1)
         moved_rows = (
             reference.estimate_rows_after_step(np.full(block_size, 0.01)),
-            reference.estimate_rows_at_version(2),
+            reference.get_rows_at_version(2),
         )
         return reference.simulator_rows, reference.displacements, reference.check.loss_bound, moved_rows
 

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.early_rows import EarlyRows
 from fleetgrad.coordinator.entries import ChainError, Enrolment, EntryBody, Round
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
 from fleetgrad.coordinator.pending import Candidate
@@ -95,7 +96,9 @@ class PausingLearner:
         )
 
 
-def commit_round(committed: CommittedState, learner: Learner) -> RoundCommit:
+def commit_round(
+    committed: CommittedState, learner: Learner, early_rows: EarlyRows | None = None
+) -> RoundCommit:
     """End with the committed round, or with None if this attempt is obsolete or the round stays open."""
     pulled = committed.state
     candidates: list[Candidate] = yield PullCandidates(pulled)
@@ -104,12 +107,12 @@ def commit_round(committed: CommittedState, learner: Learner) -> RoundCommit:
             return None
     if not _has_same_candidates(pulled, committed.state):
         return None
-    parent, result = committed.state, compute_round(committed, learner, candidates)
+    parent, result = committed.state, compute_round(committed, learner, candidates, early_rows)
     if result.has_too_few_rows and (late_candidates := (yield PullLateCandidates(pulled))):
         if not _has_same_candidates(pulled, committed.state):
             return None
         candidates = candidates + late_candidates
-        parent, result = committed.state, compute_round(committed, learner, candidates)
+        parent, result = committed.state, compute_round(committed, learner, candidates, early_rows)
     if result.has_too_few_rows and result.step_result is None and (yield WaitForRows(pulled)):
         return None
     try:

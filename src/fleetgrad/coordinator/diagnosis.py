@@ -13,7 +13,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, compute_row_statistics
+from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, RowComparison, standardize_statistics
 from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.protocol.messages import OutcomeCode
@@ -78,6 +78,7 @@ def encode_diagnosis(
     decisions: Sequence[tuple[Candidate, OutcomeCode]],
     rows: Sequence[Candidate],
     result: StepResult | None,
+    raw_statistics: FloatArray | None = None,
 ) -> bytes:
     """`result` is the learner's answer to `rows`, with its `rows` set, or None if they stay undecided."""
     if not decisions:
@@ -88,8 +89,9 @@ def encode_diagnosis(
     row_scores = np.full(len(decisions), np.nan)
     if result is not None and result.rows is not None:
         record_indexes = keys[order].searchsorted(_create_keys(rows))
-        values = compute_row_statistics(result.rows, result.simulator_rows)
-        values = values.clip(-_MAX_STATISTIC, _MAX_STATISTIC)
+        if raw_statistics is None:
+            raw_statistics = RowComparison(result.rows, result.simulator_rows).measure_own_rows()
+        values = standardize_statistics(raw_statistics).clip(-_MAX_STATISTIC, _MAX_STATISTIC)
         statistics = np.full((len(values), len(decisions)), _ABSENT, np.int8)
         statistics[:, record_indexes] = np.rint(values / _STATISTIC_STEP)
         row_scores[record_indexes] = np.nan if result.scores is None else result.scores

@@ -187,9 +187,11 @@ class Gateway:
             exchange.request.waits_for_outcome = False
         return due_exchanges
 
-    def list_candidates(self, span: SlotSpan, block_index: int) -> list[Candidate]:
+    def list_candidates(self, span: SlotSpan, block_index: int, first_arrival: int = 0) -> list[Candidate]:
         """Return the pending submissions of the agents that have a slot in `span`. They stay pending."""
-        return self.pending.list_candidates(lambda index: self._slots.has_slot(index, span), block_index)
+        return self.pending.list_candidates(
+            lambda index: self._slots.has_slot(index, span), block_index, first_arrival
+        )
 
     def _answer_exchange(self, exchange: Exchange, now: float) -> None:
         # The device may have been given a new key, or revoked, while the request waited.

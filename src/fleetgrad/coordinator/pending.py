@@ -29,7 +29,9 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class PendingSubmissions:
     def __init__(self) -> None:
-        self._queues: dict[int, dict[int, tuple[bytes, Submission]]] = {}
+        self._queues: dict[int, dict[int, tuple[bytes, Submission, int]]] = {}
+        self.arrival_count = 0
+        """Numbers the submissions, so that a pull can leave out those of an earlier pull."""
 
     @property
     def agent_count(self) -> int:
@@ -40,12 +42,13 @@ class PendingSubmissions:
 
         One without gradients stands for a malformed one.
         """
-        queue = self._queues.get(agent_index)
+        queue, record = self._queues.get(agent_index), (digest, submission, self.arrival_count)
+        self.arrival_count += 1
         if queue is None:
             if len(self._queues) < MAX_PENDING_AGENTS:
-                self._queues[agent_index] = {submission.sequence: (digest, submission)}
+                self._queues[agent_index] = {submission.sequence: record}
         elif len(queue) < MAX_PENDING_PER_AGENT:
-            queue.setdefault(submission.sequence, (digest, submission))
+            queue.setdefault(submission.sequence, record)
 
     def find_queue_index(self, agent_index: int, sequence: int, digest: bytes) -> int | None:
         """Return how many submissions of the agent precede this one, or None if it is not held."""
@@ -68,7 +71,9 @@ class PendingSubmissions:
     def remove_agent(self, agent_index: int) -> None:
         self._queues.pop(agent_index, None)
 
-    def list_candidates(self, has_slot: Callable[[int], bool], block_index: int) -> list[Candidate]:
+    def list_candidates(
+        self, has_slot: Callable[[int], bool], block_index: int, first_arrival: int = 0
+    ) -> list[Candidate]:
         return [
             Candidate(
                 agent_index,
@@ -79,6 +84,6 @@ class PendingSubmissions:
                 not submission.gradients,
             )
             for agent_index, queue in self._queues.items()
-            if has_slot(agent_index)
-            for sequence, (digest, submission) in queue.items()
+            for sequence, (digest, submission, arrival) in queue.items()
+            if arrival >= first_arrival and has_slot(agent_index)
         ]

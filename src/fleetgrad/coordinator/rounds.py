@@ -16,6 +16,7 @@ from fleetgrad.coordinator.adversary_bound import (
 )
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
+from fleetgrad.coordinator.early_rows import EarlyRows, RowValues
 from fleetgrad.coordinator.entries import Forecast, Round, Step
 from fleetgrad.coordinator.manifest import encode_manifest
 from fleetgrad.coordinator.pauses import get_lasting_pause_reason
@@ -27,7 +28,7 @@ from fleetgrad.coordinator.population import (
     read_forecast,
 )
 from fleetgrad.coordinator.state import State
-from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
 from fleetgrad.policy.quantizer import decode_gradients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import encode_update
@@ -138,14 +139,28 @@ def create_step_context(committed: CommittedState) -> StepContext:
     return StepContext(state.version, state.active_block, committed, state.optimizer_state, state.round_index)
 
 
-def create_gradient_batch(spec: PolicySpec, selection: Selection) -> GradientBatch:
+def create_gradient_batch(
+    spec: PolicySpec, selection: Selection, values: RowValues | None = None
+) -> GradientBatch:
     rows = selection.rows
     return GradientBatch(
-        gradients=decode_gradients(spec, [row.gradient for row in rows]),
+        gradients=values.gradients if values else decode_gradients(spec, [row.gradient for row in rows]),
         base_versions=np.array([row.base_version for row in rows], np.int64),
         agent_indexes=np.array([row.agent_index for row in rows], np.int64),
         adversary_bound=selection.adversary_bound,
+        whitened_rows=values.whitened_rows if values else None,
     )
+
+
+def prepare_early_rows(
+    committed: CommittedState, learner: IncrementalLearner, candidates: Iterable[Candidate]
+) -> EarlyRows | None:
+    """Do the per-row work of `compute_round` for the `candidates` that have arrived so far."""
+    state, rows = committed.state, select_candidates(committed, candidates).rows
+    if not rows or get_lasting_pause_reason(state):
+        return None
+    space = learner.prepare_rows(create_step_context(committed), np.array([row.base_version for row in rows]))
+    return EarlyRows(state.spec, space, state.head_index, rows) if space else None
 
 
 def _find_shortage_before_filter(state: State, selection: Selection) -> str:
@@ -171,7 +186,10 @@ def _create_step(committed: CommittedState, result: StepResult) -> Step:
 
 
 def compute_round(
-    committed: CommittedState, learner: Learner, candidates: Iterable[Candidate]
+    committed: CommittedState,
+    learner: Learner,
+    candidates: Iterable[Candidate],
+    early_rows: EarlyRows | None = None,
 ) -> RoundResult:
     """Compute the entry body that closes the open round. It is valid only directly after `committed.state`.
 
@@ -184,14 +202,15 @@ def compute_round(
         (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else candidate.refusal_code)
         for candidate in selection.stale
     ]
-    decided_result = None
+    decided_result = values = None
     # Slots that were this sparsely used stay closed: open ones would add more to 2f + 1 than to the rows.
     consumes_slots = selection.participation <= 2 * state.config.max_adversary_fraction
     step, result, diagnostics, shortage = None, None, {}, ""
     if not (pause_reason := get_lasting_pause_reason(state)):
         pause_reason = shortage = _find_shortage_before_filter(state, selection)
     if not pause_reason:
-        batch = create_gradient_batch(state.spec, selection)
+        values = early_rows.merge_rows(state.head_index, selection.rows) if early_rows else None
+        batch = create_gradient_batch(state.spec, selection, values)
         result = learner.compute_step(create_step_context(committed), batch)
         diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
         shortage = _find_shortage_after_filter(state, selection, result)
@@ -202,7 +221,9 @@ def compute_round(
         accepted_code = OutcomeCode.SUPERSEDED if pause_reason else OutcomeCode.APPLIED
         if consumes_slots:
             decided_result = replace(result, rows=batch.gradients) if result.rows is None else result
-            codes = [accepted_code if accepted else OutcomeCode.FILTERED for accepted in result.accepted]
+            codes = [
+                accepted_code if accepted else OutcomeCode.FILTERED for accepted in result.accepted.tolist()
+            ]
             decisions += zip(selection.rows, codes, strict=True)
             decisions += [(candidate, OutcomeCode.SUPERSEDED) for candidate in selection.excess]
     row_count = len(selection.rows) + len(selection.excess)
@@ -228,6 +249,8 @@ def compute_round(
         next_close_seconds=state.config.round_seconds,
         diagnostics=diagnostics,
         forecast=forecast,
-        diagnosis=encode_diagnosis(state, decisions, selection.rows, decided_result),
+        diagnosis=encode_diagnosis(
+            state, decisions, selection.rows, decided_result, values.raw_statistics if values else None
+        ),
     )
     return RoundResult(body, has_too_few_rows=bool(shortage), step_result=result)

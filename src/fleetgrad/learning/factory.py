@@ -9,7 +9,7 @@ from fleetgrad.config.scenario import JobConfig
 from fleetgrad.config.weights_file import read_parameters
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
-from fleetgrad.learning.interface import Learner
+from fleetgrad.learning.interface import IncrementalLearner
 from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.basis import BlockBasis, compute_parameter_digest
@@ -76,7 +76,7 @@ def create_basis(policy_config: PolicyConfig, task: Task) -> BlockBasis:
 
 def create_learner(
     config: LearningConfig, basis: BlockBasis, task: Task, seed: int, simulator: Simulator | None = None
-) -> Learner:
+) -> IncrementalLearner:
     """`simulator` replaces `Simulator(config, basis, task)`, and must give the same results."""
     if config.algorithm not in ("default", "unfiltered"):
         raise InputError(f"algorithm={config.algorithm!r} is unknown, expected 'default' or 'unfiltered'")

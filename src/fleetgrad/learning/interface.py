@@ -1,8 +1,8 @@
 """The interface between the coordinator and a learning algorithm."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.policy.coefficients import Coefficients
@@ -38,6 +38,16 @@ class GradientBatch:
     agent_indexes: IntArray
     adversary_bound: int
     """With high probability, at most this many rows are adversarial. Less than half of the rows."""
+    whitened_rows: FloatArray | None = None
+    """`RowSpace.whiten_rows` of `gradients`, if the caller already has it."""
+
+
+class RowSpace(NamedTuple):
+    """The coordinates of `StepResult.rows`, which are known before the round closes."""
+
+    whiten_rows: Callable[[FloatArray], FloatArray]
+    """Each row of its result depends only on the same row of its argument."""
+    simulator_rows: FloatArray
 
 
 @dataclass(frozen=True)
@@ -83,3 +93,9 @@ class Learner(Protocol):
         """Do the work that needs no gradients while the round is open. Calling it is optional."""
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult: ...
+
+
+@runtime_checkable
+class IncrementalLearner(Learner, Protocol):
+    def prepare_rows(self, context: StepContext, base_versions: IntArray) -> RowSpace | None:
+        """Prepare for a batch with about these `base_versions`. None if it cannot use `whitened_rows`."""

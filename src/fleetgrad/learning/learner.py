@@ -19,7 +19,7 @@ from fleetgrad.learning.defence.aggregate import (
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS
-from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
+from fleetgrad.learning.interface import GradientBatch, RowSpace, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
 from fleetgrad.learning.optimizer.state import OptimizerState, encode_optimizer_state
 from fleetgrad.learning.optimizer.trust_region import limit_step
@@ -64,12 +64,22 @@ class NaturalGradientLearner:
     def prepare_step(self, context: StepContext) -> None:
         self.get_reference(context)
 
+    def prepare_rows(self, context: StepContext, base_versions: IntArray) -> RowSpace | None:
+        reference = self.get_reference(context)
+        if isinstance(reference, str) or not self._is_defended:
+            return None
+        if self._config.corrective_steps:
+            reference.get_rows_at_version(_find_median_version(base_versions))
+        return RowSpace(reference.metric.whiten_rows, reference.simulator_rows)
+
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         reference = self.get_reference(context)
         result = StepResult(np.ones(len(batch.gradients), bool), np.zeros(batch.gradients.shape[1], np.int32))
         if isinstance(reference, str):
             return replace(result, pause_reason=f"simulator fault: {reference}")
-        rows, member_rows = reference.metric.whiten_gradients(batch.gradients), reference.simulator_rows
+        rows, member_rows = batch.whitened_rows, reference.simulator_rows
+        if rows is None:
+            rows = reference.metric.whiten_rows(batch.gradients)
         scores = compute_row_norms(batch.gradients) / np.float32(reference.norm_bound)
         if self._is_defended:
             # `norm_bound` is that of a simulator member, and an agent with more episodes has longer rows.
@@ -106,8 +116,7 @@ class NaturalGradientLearner:
         self, reference: Reference, batch: GradientBatch, aggregate: Aggregate, rng: np.random.Generator
     ) -> tuple[IntArray, float, float]:
         """Return the step in lattice units, its step size, and its divergence."""
-        # A minority cannot move the median of the declared versions out of the honest range.
-        base_version = int(np.quantile(batch.base_versions, 0.5, method="lower"))
+        base_version = _find_median_version(batch.base_versions)
         base_parameters = reference.get_parameters(base_version)
         step_sizes = self._compute_step_sizes(reference, len(batch.base_versions), base_version)
         proposal = reference.step_rule.propose_step(aggregate, *step_sizes)
@@ -155,7 +164,7 @@ class NaturalGradientLearner:
             return self._simulator.signal_ratio * float(np.mean(rows @ proposal.sensitivity))
 
         values = reference.metric.unwhiten_step(direction)
-        base_slope = compute_slope(reference.estimate_rows_at_version(base_version))
+        base_slope = compute_slope(reference.get_rows_at_version(base_version))
         return take_corrective_steps(
             proposal.slope,
             lambda distance: (
@@ -176,6 +185,11 @@ class NaturalGradientLearner:
                 self._simulator.clear_episodes()
                 return str(error)
         return self._references[key]
+
+
+def _find_median_version(base_versions: IntArray) -> int:
+    """A minority cannot move the median of the declared versions out of the honest range."""
+    return int(np.quantile(base_versions, 0.5, method="lower"))
 
 
 def _create_rollback(reference: Reference, result: StepResult) -> StepResult:

@@ -71,6 +71,7 @@ class Reference:
         self.displacements = self.metric.whiten_gradients(displacements)
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
+        self._rows_by_version: dict[int, FloatArray] = {}
         self._replay = simulator.create_replay(linearization_calls)
         returns = [simulator.get_episodes(*call).returns for call in check_calls]
         self.check = check_version(state, version, np.reshape(returns, (len(check_plan.policies), -1)))
@@ -92,8 +93,14 @@ class Reference:
             self._estimate_gradients(self.add_step(values), self._corrective_batches)
         )
 
-    def estimate_rows_at_version(self, version: int) -> FloatArray:
-        """Return the same rows at an earlier version. The replay is accurate only within one step."""
+    def get_rows_at_version(self, version: int) -> FloatArray:
+        """Return the same rows at an earlier version."""
+        if version not in self._rows_by_version:
+            self._rows_by_version[version] = self._estimate_rows_at_version(version)
+        return self._rows_by_version[version]
+
+    def _estimate_rows_at_version(self, version: int) -> FloatArray:
+        """The replay is accurate only within one step."""
         context = self.context
         policy, parent = map(context.history.get_coefficients, (version, context.parent_version))
         deltas = policy.compute_deltas_from(parent)

@@ -7,7 +7,7 @@ cannot make a decided submission look undecided, which would let it be applied t
 import sqlite3
 from collections.abc import Generator, Sequence
 from functools import lru_cache
-from itertools import islice
+from itertools import filterfalse, islice
 
 import numpy as np
 import numpy.typing as npt
@@ -56,6 +56,9 @@ class DecisionStore:
         self._get_manifest = lru_cache(_CACHED_MANIFEST_COUNT)(self._read_manifest)
         self._last_manifest: ManifestIndex | None = None
         """Of the last decision that was found. A round's acknowledgements then need no query."""
+        self._undecided_state = entries.state
+        self._undecided_keys: set[tuple[int, int]] = set()
+        """As of `_undecided_state`. A round looks up its keys before the close, after it, and to validate."""
 
     def add_round(self, entry: Entry) -> None:
         execute, keys = self._database.connection.execute, encode_json(ManifestIndex(entry).keys.tolist())
@@ -107,10 +110,14 @@ class DecisionStore:
         return Decision(record.digest, OutcomeCode(record.code), version)
 
     def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
+        if self._undecided_state is not self._entries.state:
+            self._undecided_state, self._undecided_keys = self._entries.state, set()
+        keys = list(filterfalse(self._undecided_keys.__contains__, keys))
         encoded_keys = encode_json([agent_index << 32 | sequence for agent_index, sequence in keys])
-        return {
-            (k >> 32, k & _SEQUENCE_MASK) for k in self._find_entry_indexes(_MANY_KEYS_QUERY, encoded_keys)
-        }
+        entry_indexes = self._find_entry_indexes(_MANY_KEYS_QUERY, encoded_keys)
+        decided_keys = {(key >> 32, key & _SEQUENCE_MASK) for key in entry_indexes}
+        self._undecided_keys.update(filterfalse(decided_keys.__contains__, keys))
+        return decided_keys
 
     def _list_newest_decisions(self, agent_index: int, max_count: int) -> list[tuple[int, int]]:
         """Return (sequence, entry_index), highest sequence first."""

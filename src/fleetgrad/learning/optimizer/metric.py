@@ -7,10 +7,12 @@ from scipy.linalg import cholesky
 from scipy.linalg.blas import strmm
 from scipy.linalg.lapack import strtri
 
-from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, FloatArray, IntArray, process_row_chunks
+from fleetgrad.arrays import FloatArray, IntArray, map_in_threads
 
 _MIN_RIDGE = 1e-12
 _PANEL_WIDTH = 192
+_TILE_ROW_COUNT, _TILE_PADDING = 176, 8
+"""OpenBLAS's AVX2 kernel sums the first and last 8 rows in another order, so a tile has zeros there."""
 _MIN_RIDGE_TRACE = 4.0
 """The trace of the part of the ridge that does not depend on the Fisher matrix."""
 _MAX_NOISE_RATIO = 2.0
@@ -32,6 +34,7 @@ class Metric:
         damped[np.diag_indices_from(damped)] += self.ridge
         self.factor: FloatArray = cholesky(damped, lower=True, overwrite_a=True, check_finite=False)
         self._inverse_factor: FloatArray = strtri(self.factor, lower=True)[0]
+        self._couplings = self.factor / self.factor.diagonal()
         inverse_trace = float(np.vecdot(self._inverse_factor.T, self._inverse_factor.T).sum(dtype=np.float64))
         self.expected_norm: float = max(len(fisher) - damping * mean_eigenvalue * inverse_trace, 1e-6) ** 0.5
         """The root mean square norm of whitened, encoded gradients whose second moment is F."""
@@ -42,21 +45,27 @@ class Metric:
         """Whiten a vector, or each row of a matrix."""
         if gradients.ndim == 1:
             return self._inverse_factor @ gradients.astype(np.float32)
-        if len(gradients) > MAX_SERIAL_ROW_COUNT:
-            return self._whiten_in_threads(gradients)
         rows: FloatArray = strmm(1.0, self._inverse_factor, gradients.T, lower=True).T
         return rows
 
-    def _whiten_in_threads(self, gradients: FloatArray) -> FloatArray:
-        """SciPy's `strmm` holds the GIL. NumPy's product releases it, and panels skip most of the zeros."""
+    def whiten_rows(self, gradients: FloatArray) -> FloatArray:
+        """Whiten a matrix of any height in threads, which SciPy's `strmm` would block by holding the GIL.
+
+        Every product has the same shape, and the rows lie along the SIMD lanes. So a row's rounding depends
+        neither on the other rows nor on its index.
+        """
         rows, width = np.empty(gradients.shape, np.float32), gradients.shape[1]
 
-        def whiten_chunk(chunk: slice) -> None:
-            for start, end in pairwise([*range(0, width, _PANEL_WIDTH), width]):
-                panel = self._inverse_factor[start:end, :end]
-                np.matmul(gradients[chunk, :end], panel.T, out=rows[chunk, start:end])
+        def whiten_tile(first_row: int) -> None:
+            chunk = gradients[first_row : first_row + _TILE_ROW_COUNT]
+            tile = np.zeros((_TILE_ROW_COUNT + 2 * _TILE_PADDING, width), np.float32)
+            used_rows = slice(_TILE_PADDING, _TILE_PADDING + len(chunk))
+            tile[used_rows], columns = chunk, np.empty(tile.shape[::-1], np.float32)
+            for start, end in pairwise([*range(0, width, _PANEL_WIDTH), width]):  # panels skip most zeros
+                np.matmul(self._inverse_factor[start:end, :end], tile[:, :end].T, out=columns[start:end])
+            rows[first_row : first_row + len(chunk)] = columns[:, used_rows].T
 
-        process_row_chunks(whiten_chunk, len(rows))
+        map_in_threads(whiten_tile, range(0, len(rows), _TILE_ROW_COUNT))
         return rows
 
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
@@ -68,7 +77,7 @@ class Metric:
 
         Each coefficient compensates for the errors of those rounded before it (Babai's nearest plane).
         """
-        couplings = self.factor / self.factor.diagonal()
+        couplings = self._couplings
         dithered, errors = values + rng.random(len(values)), np.zeros(len(values), np.float32)
         for index in reversed(range(len(values))):
             errors[index] = (dithered[index] - couplings[index:, index] @ errors[index:]) // 1 - values[index]

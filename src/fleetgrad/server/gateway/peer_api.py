@@ -21,6 +21,10 @@ class CandidateQuery(msgspec.Struct, frozen=True):
     span: SlotSpan | None
     """None for every pending submission, whatever its slot."""
     block_index: int
+    pull_id: bytes = b""
+    """Names an early pull. The worker remembers the last one."""
+    omits_pull_id: bytes = b""
+    """The response may leave out what the pull of this name returned."""
 
 
 def encode_reports(

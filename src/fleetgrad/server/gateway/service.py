@@ -63,6 +63,8 @@ class GatewayService:
         self._has_queued_exchanges = asyncio.Event()
         self._due_batches: asyncio.Queue[list[Exchange]] = asyncio.Queue()
         """The exchanges that waited for a round which is now committed."""
+        self._arrival_counts: dict[bytes, int] = {}
+        """At the time of the last early pull, by its `pull_id`."""
         self._is_confirmed = False
         self._refusal_reason: RefusalReason | None = None
         """Set after a failed confirmation. Requests are refused at once until one succeeds."""
@@ -182,7 +184,12 @@ class GatewayService:
             return create_document_response(
                 self._gateway.pending.list_candidates(lambda _: True, query.block_index)
             )
-        return create_document_response(self._gateway.list_candidates(query.span, query.block_index))
+        first_arrival = self._arrival_counts.get(query.omits_pull_id, 0)
+        if query.pull_id:
+            self._arrival_counts = {query.pull_id: self._gateway.pending.arrival_count}
+        return create_document_response(
+            self._gateway.list_candidates(query.span, query.block_index, first_arrival)
+        )
 
     async def _serve_reports(self, request: web.Request) -> web.Response:
         sessions, max_age_seconds = self._gateway.list_sessions(), float(request.query["max_age_seconds"])

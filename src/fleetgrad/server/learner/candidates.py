@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Iterable
 
@@ -52,14 +53,20 @@ class CandidateCollector:
         self._late_requests: list[asyncio.Task[list[Candidate]]] = []
         self._timed_out_urls: set[str] = set()
         """The workers that did not answer their last request even within `MAX_WAIT_SECONDS`."""
+        self._early_responses: dict[str, tuple[CandidateQuery, list[Candidate]]] = {}
 
-    async def collect_candidates(self, state: State, suspected_urls: Iterable[str] = ()) -> list[Candidate]:
-        """`suspected_urls` are the workers of a replica whose learner has stopped its heartbeat."""
+    async def collect_candidates(
+        self, state: State, suspected_urls: Iterable[str] = (), is_early: bool = False
+    ) -> list[Candidate]:
+        """`suspected_urls` are the workers of a replica whose learner has stopped its heartbeat.
+
+        After a call with `is_early`, the next one for the same round transfers only the later arrivals.
+        """
         if state.round_index > self._pulled_round_index + 1:  # as a standby, it has not seen workers recover
             self._wait_seconds = dict.fromkeys(self._wait_seconds, DEFAULT_WAIT_SECONDS)
             self._timed_out_urls.clear()
         self._pulled_round_index = state.round_index
-        query = CandidateQuery(state.slot_span, state.active_block)
+        query = CandidateQuery(state.slot_span, state.active_block, os.urandom(8) if is_early else b"")
         start_time = time.monotonic()
         wait_seconds = self._wait_seconds | dict.fromkeys(suspected_urls, SUSPECTED_WAIT_SECONDS)
         requests = {
@@ -89,7 +96,7 @@ class CandidateCollector:
     async def _fetch_timed_candidates(self, url: str, query: CandidateQuery) -> list[Candidate]:
         start_time = time.monotonic()
         try:
-            candidates = await fetch_candidates(self._session, url, query)
+            candidates = await self._fetch_new_candidates(url, query)
         except TimeoutError:
             self._timed_out_urls.add(url)
             return []
@@ -99,6 +106,18 @@ class CandidateCollector:
         self._timed_out_urls.discard(url)
         response_seconds = time.monotonic() - start_time
         self._wait_seconds[url] = min(max(2 * response_seconds, DEFAULT_WAIT_SECONDS), MAX_WAIT_SECONDS)
+        return candidates
+
+    async def _fetch_new_candidates(self, url: str, query: CandidateQuery) -> list[Candidate]:
+        """Return the worker's early candidates for the same slots and block, and those that followed."""
+        early_query, candidates = self._early_responses.pop(url, (query, []))
+        if candidates and (early_query.span, early_query.block_index) == (query.span, query.block_index):
+            query = msgspec.structs.replace(query, omits_pull_id=early_query.pull_id)
+        else:
+            candidates = []
+        candidates = candidates + await fetch_candidates(self._session, url, query)
+        if query.pull_id:
+            self._early_responses[url] = query, candidates
         return candidates
 
     def _record_failure(self, url: str, cause: str) -> None:

@@ -7,12 +7,13 @@ import logging
 import os
 import threading
 
+from fleetgrad.arrays import IntArray
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.factory import create_learner
-from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, RowSpace, StepContext, StepResult
 from fleetgrad.learning.prefetch import create_threaded_simulator
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.follower import ArchiveFollower
@@ -37,16 +38,19 @@ class JobLearner:
         seed = hashlib.blake2b(key=server_private_key, person=b"fleetgrad-seed", digest_size=7).digest()
         self._seed = int.from_bytes(seed, "little")
         self._lock = threading.Lock()
-        self._learner: Learner | None = None
+        self._learner: IncrementalLearner | None = None
         self._job_index = 0
 
     def prepare_step(self, context: StepContext) -> None:
         self._load_learner().prepare_step(context)
 
+    def prepare_rows(self, context: StepContext, base_versions: IntArray) -> RowSpace | None:
+        return self._load_learner().prepare_rows(context, base_versions)
+
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         return self._load_learner().compute_step(context, batch)
 
-    def _load_learner(self) -> Learner:
+    def _load_learner(self) -> IncrementalLearner:
         with self._lock:
             self._archive.refresh_state()
             state = self._archive.state

@@ -26,6 +26,10 @@ _MIN_INTERVAL_SECONDS = 0.35
 _MAX_DUTY_CYCLE = 0.05
 
 
+def estimate_round_size(state: State) -> float:
+    return max(state.active_count, state.config.min_active_agents) / state.window.round_count
+
+
 class PendingMirror:
     def __init__(self, archive: Archive, server_private_key: bytes) -> None:
         self._archive = archive
@@ -62,9 +66,8 @@ class PendingMirror:
         previous_seconds = 0.0
         while True:
             state, response_seconds = self._archive.state, 0.0
-            population = max(state.active_count, state.config.min_active_agents)
             candidates = []
-            if population / state.window.round_count <= MAX_MIRRORED_ROUND_SIZE:
+            if estimate_round_size(state) <= MAX_MIRRORED_ROUND_SIZE:
                 start_time = time.monotonic()
                 with contextlib.suppress(*FETCH_ERRORS):
                     candidates = await fetch_candidates(

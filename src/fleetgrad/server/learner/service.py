@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, TypeVar
 
 from fleetgrad.coordinator.commit import (
     Action,
@@ -23,7 +24,7 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
-from fleetgrad.server.learner.mirror import PendingMirror
+from fleetgrad.server.learner.mirror import PendingMirror, estimate_round_size
 from fleetgrad.server.learner.worker import StepWorker
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
@@ -32,8 +33,12 @@ MAX_STANDBY_ROUND_SHARE = 0.5
 """A standby prepares every step that takes less than this share of a round, so a takeover does not wait."""
 STANDBY_DUTY_CYCLE = 0.1
 """The share of its time that it spends on longer preparations, as on a scaled clock."""
-PREPARATION_DELAY_SHARE = 0.03
+PREPARATION_DELAY_SHARE, MAX_PREPARATION_DELAY_SECONDS = 0.1, 0.9
 """Of a round. In this time after a close, the archiver and the acknowledgements have all cores."""
+EARLY_PULL_SHARE = 0.07
+"""Of a round: how long before the close the leader starts on its rows. Agents aim to arrive by 0.2."""
+MIN_EARLY_ROUND_SIZE = 500
+"""The per-row work of a smaller round takes under 20 ms."""
 MIN_STEP_TIMEOUT_SECONDS = 30.0
 APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
@@ -41,6 +46,8 @@ LATE_WAIT_SHARE = 0.1
 """Of a round: how much longer late gateways are awaited if the round would pause without them."""
 _ROW_POLLS_PER_ROUND = 120
 _MIN_ROW_POLL_SECONDS = 0.1
+
+Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +95,7 @@ class LearnerService:
         self._collector = collector
         self._mirror = mirror
         self._worker = worker
+        self._early_round_index = -1
 
     async def close_rounds(self, election: Election) -> None:
         """Run until a step fails.
@@ -116,7 +124,10 @@ class LearnerService:
             if remaining_seconds > 0:
                 if self._is_preparation_due(election, remaining_seconds):
                     worker.start_preparation(follower.state)
-                await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
+                if self._is_early_pull_due(election, remaining_seconds):
+                    await self._prepare_rows(election)
+                else:
+                    await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
             elif _may_commit(election):
                 await self._close_round(election, worker)
             else:
@@ -124,11 +135,37 @@ class LearnerService:
 
     def _is_preparation_due(self, election: Election, remaining_seconds: float) -> bool:
         round_seconds = get_round_wall_seconds(self._follower.state)
-        return remaining_seconds < (1 - PREPARATION_DELAY_SHARE) * round_seconds and (
+        delay_seconds = min(PREPARATION_DELAY_SHARE * round_seconds, MAX_PREPARATION_DELAY_SECONDS)
+        return remaining_seconds < round_seconds - delay_seconds and (
             election.is_leader
             or self._worker.last_preparation_seconds < MAX_STANDBY_ROUND_SHARE * round_seconds
             or self._worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
         )
+
+    def _is_early_pull_due(self, election: Election, remaining_seconds: float) -> bool:
+        state = self._follower.state
+        return (
+            election.is_leader
+            and remaining_seconds < EARLY_PULL_SHARE * get_round_wall_seconds(state)
+            and state.round_index != self._early_round_index
+            and estimate_round_size(state) >= MIN_EARLY_ROUND_SIZE
+            and not self._worker.preparation_seconds  # an overloaded learner cannot afford a second pass
+        )
+
+    async def _prepare_rows(self, election: Election) -> None:
+        state = self._follower.state
+        self._early_round_index = state.round_index
+        candidates = await self._collector.collect_candidates(
+            state, election.list_suspected_gateway_urls(), is_early=True
+        )
+        await self._wait_for_worker(self._worker.prepare_rows(candidates))
+
+    async def _wait_for_worker(self, work: Awaitable[Result]) -> Result:
+        try:
+            async with asyncio.timeout(timeout_seconds := self._step_timeout_seconds):
+                return await work
+        except TimeoutError as error:
+            raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
 
     @property
     def _step_timeout_seconds(self) -> float:
@@ -140,11 +177,7 @@ class LearnerService:
         commit = worker.create_commit()
         action_result: object = None
         while _may_commit(election):
-            try:
-                async with asyncio.timeout(timeout_seconds := self._step_timeout_seconds):
-                    action = await worker.resume_commit(commit, action_result)
-            except TimeoutError as error:
-                raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
+            action = await self._wait_for_worker(worker.resume_commit(commit, action_result))
             if action is None or isinstance(action, Round):
                 self._follower.refresh_state()
                 if action is not None:

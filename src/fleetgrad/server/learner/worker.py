@@ -1,18 +1,22 @@
 """The learning computation, on its own thread so that it never delays the event loop."""
 
 import asyncio
+import contextlib
 import logging
 import sqlite3
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fleetgrad.coordinator.commit import Action, PausingLearner, RoundCommit, commit_round, resume_commit
+from fleetgrad.coordinator.early_rows import EarlyRows
 from fleetgrad.coordinator.entries import Round
-from fleetgrad.coordinator.rounds import create_step_context
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.rounds import create_step_context, prepare_early_rows
 from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
-from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
+from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
 from fleetgrad.storage.archive import open_replica_archive
 
 logger = logging.getLogger(__name__)
@@ -20,6 +24,16 @@ logger = logging.getLogger(__name__)
 
 class StepError(FleetgradError):
     """The learning algorithm raised an exception."""
+
+
+@contextlib.contextmanager
+def _log_preparation_failure(version: int) -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.DatabaseError:
+        raise
+    except Exception:  # preparation is optional, and `compute_step` reports a lasting failure
+        logger.exception("cannot prepare the step from version=%d", version)
 
 
 class _GuardedLearner:
@@ -34,12 +48,8 @@ class _GuardedLearner:
         self._failed_version: int | None = None
 
     def prepare_step(self, context: StepContext) -> None:
-        try:
+        with _log_preparation_failure(context.parent_version):
             self._learner.prepare_step(context)
-        except sqlite3.DatabaseError:
-            raise
-        except Exception:  # preparation is optional, and `compute_step` reports a lasting failure
-            logger.exception("cannot prepare the step from version=%d", context.parent_version)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         try:
@@ -60,6 +70,8 @@ class StepWorker:
         self.archive_path = archive_path
         self._archive = open_replica_archive(archive_path)
         self._learner = _GuardedLearner(learner)
+        self._incremental_learner = learner if isinstance(learner, IncrementalLearner) else None
+        self._early_rows: EarlyRows | None = None
         self._executor = ThreadPoolExecutor(1, "step")
         self._preparation: asyncio.Future[None] | None = None
         self._preparation_start_time = self.last_preparation_seconds = 0.0
@@ -87,12 +99,25 @@ class StepWorker:
             self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
 
     def _prepare_step(self) -> None:
+        self._early_rows, start_cpu_seconds = None, time.process_time()
         self._archive.refresh_state()
         self._learner.prepare_step(create_step_context(self._archive))
-        self.last_preparation_seconds = time.monotonic() - self._preparation_start_time
+        self.last_preparation_seconds = max(  # with several threads, the CPU time is the longer one
+            time.monotonic() - self._preparation_start_time, time.process_time() - start_cpu_seconds
+        )
+
+    async def prepare_rows(self, candidates: list[Candidate]) -> None:
+        """Do the per-row work for the open round's `candidates` so far."""
+        await asyncio.wrap_future(self._executor.submit(self._prepare_rows, candidates))
+
+    def _prepare_rows(self, candidates: list[Candidate]) -> None:
+        self._archive.refresh_state()
+        if self._incremental_learner:
+            with _log_preparation_failure(self._archive.state.version):
+                self._early_rows = prepare_early_rows(self._archive, self._incremental_learner, candidates)
 
     def create_commit(self) -> RoundCommit:
-        return commit_round(self._archive, self._learner)
+        return commit_round(self._archive, self._learner, self._early_rows)
 
     async def resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         """Run `commit` to its next action, on the archive's latest state."""
