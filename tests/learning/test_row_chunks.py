@@ -15,11 +15,13 @@ def use_small_chunks(monkeypatch):
     monkeypatch.setattr(arrays, "_CHUNK_ROW_COUNT", 7)
 
 
-def test_large_matrix_whitens_like_its_parts():
+def test_large_matrix_whitens_exactly_like_its_parts_in_any_order():
     rows = np.random.default_rng(0).standard_normal((ROW_COUNT, 401), np.float32)
     metric = Metric(rows[:300].T @ rows[:300] / 300, 0.1)
-    expected = np.vstack([metric.whiten_gradients(part) for part in np.array_split(rows, 2)])
-    np.testing.assert_allclose(metric.whiten_gradients(rows), expected, atol=1e-4)
+    whitened, indexes = metric.whiten_rows(rows), np.random.default_rng(1).permutation(ROW_COUNT)
+    np.testing.assert_allclose(whitened, metric.whiten_gradients(rows), atol=1e-4)
+    for part in np.split(indexes, [1, 8, 300]):
+        np.testing.assert_array_equal(metric.whiten_rows(rows[part]), whitened[part])
 
 
 def test_large_batch_decodes_like_single_payloads():

@@ -31,6 +31,10 @@ class CountingLearner(ThresholdLearner):
     def before_step(self):
         pass
 
+    def prepare_rows(self, context, base_versions):
+        self.prepared_versions = base_versions
+        raise ValueError
+
     def compute_step(self, context, batch):
         self.step_count += 1
         self.before_step()
@@ -94,6 +98,23 @@ def test_round_with_too_few_rows_waits_for_more(tmp_path):
 
     replica.collect_candidates = collect_candidates
     assert replica.close_rounds()[0].step.version == 1
+
+
+def test_leader_prepares_the_rows_of_a_large_round_once_and_survives_a_failure(tmp_path, monkeypatch):
+    replica, pulls = Replica(tmp_path / "archive.sqlite", round_seconds=0.6), []
+    monkeypatch.setattr(service, "MIN_EARLY_ROUND_SIZE", 1)
+    monkeypatch.setattr(service, "EARLY_PULL_SHARE", 0.7)
+
+    async def collect_candidates(state, suspected_urls, is_early=False):
+        pulls.append((state.round_index, is_early))
+        for client in replica.coordinator.clients if is_early else ():
+            client.submit(client.create_submission())
+        return replica.coordinator.list_candidates()
+
+    replica.collect_candidates = collect_candidates
+    assert replica.close_rounds(2)[1].row_count == 5
+    assert pulls[:3] == [(0, False), (1, True), (1, False)]
+    assert replica.learner.prepared_versions.tolist() == [1] * 5
 
 
 def test_enrolments_that_win_the_index_cause_no_second_step(replica):

@@ -1,11 +1,15 @@
 """The time from a round's scheduled close until each of its agents holds the durable outcome."""
 
+import math
 from typing import Any
 
 import numpy as np
 
 from fleetgrad.bench.load_study.experiment import create_load_scenario, measure_load
 from fleetgrad.coordinator.manifest import decode_manifest_table
+
+_AGENTS_PER_GENERATOR = 3000
+"""A generator opens its acknowledgements one after another, which takes about 60 ms for this many."""
 
 
 def run_round_benchmark(
@@ -25,6 +29,7 @@ def run_round_benchmark(
         gateway_worker_count=gateway_workers,
         core_count=replicas * cores_per_replica,
         shares_cores=False,
+        min_generator_count=math.ceil(submissions / _AGENTS_PER_GENERATOR),
     )
     delays = [
         ack.unix_time - item.close_unix_time for item in measurement.rounds for ack in item.acknowledgements

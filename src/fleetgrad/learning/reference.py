@@ -45,7 +45,7 @@ class Reference:
         self._batches = simulator.draw_batches(state.retained_members, rng)
         self._corrective_batches = self._batches[:_CORRECTIVE_BATCH_COUNT]
         self.member_indexes = np.concatenate([batch.member_indexes for batch in self._batches])
-        check_plan = mode.plan_check(CheckPlan([parent, first, trusted], [episode_seed]), rng)
+        check_plan = mode.plan_check(CheckPlan([parent, first, trusted], [episode_seed]), *rng.spawn(1))
         check_calls = list(product(check_plan.policies, check_plan.seeds))
         gradient_calls = self._list_gradient_calls(self.parameters, self._batches)
         linearization_calls = gradient_calls[:_CORRECTIVE_BATCH_COUNT] if simulator.is_linearizable else []

@@ -140,6 +140,7 @@ def measure_load(
     core_count: int,
     shares_cores: bool,
     loaded_replica_count: int | None = None,
+    min_generator_count: int = 1,
 ) -> Measurement:
     """Give the cluster `core_count` cores, shared or divided among the replicas, and the load the rest.
 
@@ -154,7 +155,8 @@ def measure_load(
         )
         for index in range(replica_count)
     }
-    member_indexes, generator_count = range(scenario.fleet.enrolled_count), -int(-rate // _RATE_PER_GENERATOR)
+    member_indexes = range(scenario.fleet.enrolled_count)
+    generator_count = max(math.ceil(rate / _RATE_PER_GENERATOR), min_generator_count)
     warm_up_rounds = max(_MIN_WARM_UP_ROUNDS, math.ceil(_MIN_WARM_UP_SECONDS / round_seconds))
     with (
         tempfile.TemporaryDirectory(prefix="fleetgrad-") as directory,
