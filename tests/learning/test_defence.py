@@ -11,6 +11,7 @@ from fleetgrad.learning.defence.covariance import RIDGE
 from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.drift import compute_drift_weights
 from fleetgrad.learning.defence.influence import (
+    FULL_SCALE_GAIN,
     HALF_GAIN_SHARE,
     MAX_DIRECTION_NORM,
     MAX_GAIN,
@@ -19,6 +20,7 @@ from fleetgrad.learning.defence.influence import (
 )
 from fleetgrad.learning.optimizer.member_selection import select_members
 from fleetgrad.learning.optimizer.metric import Metric
+from fleetgrad.learning.optimizer.trusted_step import TrustedStep
 from fleetgrad.simulation.attacks.optimal_rows import optimize_rows
 
 WIDTH = 100
@@ -171,6 +173,21 @@ def test_unanimous_fleet_has_a_bounded_direction():
     fleet_gain = FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3))
     norms = [np.linalg.norm(fleet_gain.bound_direction(axis)) for axis in AXES]
     np.testing.assert_allclose(norms, MAX_DIRECTION_NORM * EXPECTED_GAINS, rtol=0.02)
+
+
+@pytest.mark.parametrize("leading_share", [0, 0.02, 0.5])
+def test_fleet_part_is_proportional_to_the_mean_gain_of_the_new_members(leading_share):
+    retained_rows, zero_rows = np.tile(AXES[0], (4, 1)), 0 * AXES[:2]
+    new_rows = np.float32(leading_share**0.5 * AXES[0] + (1 - leading_share) ** 0.5 * AXES[50:52])
+    step = TrustedStep(np.vstack([retained_rows, zero_rows, new_rows]), Metric(np.diag(TRACE_SHARES), 1e-5))
+    aggregate = run_defence(draw_rows(10))._replace(direction=0.05 * AXES[1])
+    mean_gain = leading_share * EXPECTED_GAINS[0] + (1 - leading_share) * MIN_GAIN
+    expected = 0.05 * EXPECTED_GAINS[1] * min(mean_gain / FULL_SCALE_GAIN, 1)
+    assert step.propose_step(aggregate, 1, 1).direction[1] == pytest.approx(expected, rel=0.01)
+
+
+def test_fleet_has_its_full_scale_if_no_member_saw_a_reward():
+    assert FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).compute_fleet_scale(0 * AXES) == 1
 
 
 def test_rows_retain_the_members_that_they_resemble():

@@ -10,6 +10,10 @@ RETAINED_SHARE = 0.5
 _VOTE_SHARPNESS = 2.0
 
 
+def count_retained_members(member_count: int) -> int:
+    return int(RETAINED_SHARE * member_count)
+
+
 def select_members(unit_rows: FloatArray, member_rows: FloatArray) -> IntArray:
     """Return the indexes of the members that `unit_rows` resemble most, beyond what other members do.
 
@@ -20,4 +24,4 @@ def select_members(unit_rows: FloatArray, member_rows: FloatArray) -> IntArray:
     votes = softmax(_VOTE_SHARPNESS * cosines / (cosines.std(axis=1, keepdims=True) + 1e-9), axis=1)
     member_votes, fleet_votes = np.split(votes, [len(member_rows)])
     contrasts = fleet_votes.mean(axis=0) - member_votes.mean(axis=0)
-    return np.argsort(-contrasts, kind="stable")[: int(RETAINED_SHARE * len(member_rows))]
+    return np.argsort(-contrasts, kind="stable")[: count_retained_members(len(member_rows))]
