@@ -30,6 +30,7 @@ class Fleet:
         )
         self.departure_probability = 1 / (2 * ROUNDS_PER_HOUR)
         self.violation_count = 0
+        self.rounds_per_gradient, self._applied_rounds = 0, {}
         self._gradient = self.coordinator.clients[0].create_submission().gradients[0]
         self._slots, self._rng, self._honest = SlotAssigner(SERVER_PRIVATE_KEY), random.Random(0), []
 
@@ -51,10 +52,12 @@ class Fleet:
                 Candidate(index, state.round_index, state.version, rng.randbytes(8), self._gradient)
                 for index in [*adversaries, *self._honest]
                 if self._slots.has_slot(index, span)
+                and state.round_index >= self._applied_rounds.get(index, -math.inf) + self.rounds_per_gradient
             ]
         )
         if body.step is not None:
             batch = self.coordinator.learner.last_batch
+            self._applied_rounds.update(dict.fromkeys(batch.agent_indexes.tolist(), state.window.first_round))
             assert 2 * batch.adversary_bound < len(batch.agent_indexes)
             self.violation_count += (batch.agent_indexes < ADVERSARIES.stop).sum() > batch.adversary_bound
         return body.step is not None
@@ -100,6 +103,24 @@ def test_window_is_below_min_window_rounds_only_during_an_outage(fleet):
     assert fleet.run_rounds([300] * ROUNDS_PER_HOUR) == 1
     fleet.run_rounds([800] * 2 * ROUNDS_PER_HOUR)
     assert fleet.coordinator.state.window.round_count == 8
+
+
+def test_agents_that_cannot_use_shorter_windows_commit_again_after_an_outage(fleet):
+    config = replace(fleet.coordinator.state.config, min_window_rounds=8, max_version_lag=60)
+    fleet.coordinator.commit(Reconfiguration(config))
+    fleet.run_rounds([800] * 2 * ROUNDS_PER_HOUR)
+    fleet.departure_probability, fleet.rounds_per_gradient = 0, 8
+    fleet.run_rounds([300] * 17 + [800] * ROUNDS_PER_HOUR)
+    assert fleet.run_rounds([800] * ROUNDS_PER_HOUR) == 1
+    assert fleet.coordinator.state.window.round_count == 8
+
+
+def test_rounds_are_large_enough_for_the_start_of_an_outage(fleet):
+    fleet.coordinator.commit(Reconfiguration(replace(fleet.coordinator.state.config, target_round_size=100)))
+    fleet.run_rounds([720] * 2 * ROUNDS_PER_HOUR)
+    state = fleet.coordinator.state
+    last_round = next(fleet.coordinator.archive.iterate_rounds(state.round_index - 1))
+    assert 0.6 * state.active_count / state.window.round_count > 2 * last_round.adversary_bound + 1
 
 
 @pytest.mark.parametrize("honest_count", [0, 190])

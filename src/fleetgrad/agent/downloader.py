@@ -20,8 +20,8 @@ _MAX_CHAINED_ROTATION_COUNT = 3
 
 
 def _count_spare_parts(part_count: int) -> int:
-    """Return how many further parts replace the losses in 98% of downloads, at 2% loss each way."""
-    return round(part_count / 10) + 2
+    """Return how many further parts replace the losses in 99.9% of downloads, at 2% loss each way."""
+    return round(part_count / 8) + 3
 
 
 class Downloader:
@@ -67,9 +67,7 @@ class Downloader:
         rotations = rotations[:-1]  # the target then exists although some rounds have paused
         part_count = math.ceil(len(rotations) * sync.block_bytes / PART_SIZE)
         request_count = part_count + _count_spare_parts(part_count)
-        # The estimate is a little high, so half of the spare parts are usually enough.
-        is_affordable = (part_count + request_count) / 2 <= max_request_count
-        if part_count and is_affordable and self.uses_parity(part_count, now):
+        if 0 < part_count < max_request_count and self.uses_parity(part_count, now):
             self._request_parity_parts(verified, rotations[-1], min(request_count, max_request_count), now)
             self._predicted_version = rotations[-1]
             self._prediction_timeout_time = now + self._channel.link.timeout_seconds

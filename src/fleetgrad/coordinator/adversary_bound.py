@@ -7,7 +7,6 @@ from scipy.special import bdtr, bdtrc
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 
-_MAX_SHORTAGE_PROBABILITY = 0.001
 _OUTAGE_FRACTION = 0.7
 """Of `min_active_agents`. With fewer active agents, a window may be shorter than `min_window_rounds`."""
 MAX_WINDOW_DIVISOR = 4
@@ -36,8 +35,10 @@ def compute_min_row_count(config: CoordinatorConfig, adversary_bound: int) -> in
     return max(2 * adversary_bound + 1, config.min_accepted_count)
 
 
-def find_max_window_rounds(config: CoordinatorConfig, population: int, active_count: int) -> int:
-    """Return the longest window in which `active_count` agents almost always have enough rows in a round.
+def find_max_window_rounds(
+    config: CoordinatorConfig, population: int, active_count: int, shortage_probability: float = 0.001
+) -> int:
+    """Return the longest window whose rounds of `active_count` agents lack rows with `shortage_probability`.
 
     In a larger round, both the bound and the rows deviate less from their means. No length helps agents
     that are at most twice the assumed adversaries, so the result is then `max_window_rounds`.
@@ -50,6 +51,6 @@ def find_max_window_rounds(config: CoordinatorConfig, population: int, active_co
     for round_count in range(config.max_window_rounds, min_rounds, -1):
         bound = compute_adversary_bound(config, population, 1 / round_count)
         short_count = min(compute_min_row_count(config, bound) - 1, active_count)
-        if bdtr(short_count, active_count, 1 / round_count) <= _MAX_SHORTAGE_PROBABILITY:
+        if bdtr(short_count, active_count, 1 / round_count) <= shortage_probability:
             return round_count
     return min_rounds

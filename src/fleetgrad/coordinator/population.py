@@ -10,7 +10,7 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.adversary_bound import MAX_WINDOW_DIVISOR
+from fleetgrad.coordinator.adversary_bound import MAX_WINDOW_DIVISOR, find_max_window_rounds
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
@@ -25,6 +25,9 @@ HALF_LIFE_SECONDS = 3600.0
 """The population halves in no less than this time."""
 ARRIVAL_SECONDS = 600.0
 """How long a new fleet must be active before its count is trusted, so that slow links are included."""
+_OUTAGE_ONLINE_FRACTION = 0.6
+_OUTAGE_SHORTAGE_PROBABILITY = 0.3
+"""Windows react too late for an outage, so they keep this margin (journal/carrier-outages.md)."""
 
 
 def read_forecast(committed: CommittedState) -> Forecast:
@@ -74,11 +77,29 @@ def advance_forecast(
     if state.version == active_count == 0 and state.window.round_count == choose_first_window_rounds(config):
         next_rounds, later_rounds = state.window.round_count, []  # the short windows await the first agents
     target_rounds = choose_window_rounds(config, expected_count)
+    if state.round_index > 2 * config.max_version_lag:  # every link within the lag limit has contributed
+        online_count = round(_OUTAGE_ONLINE_FRACTION * max(active_count, state.active_count))
+        margin_rounds = find_max_window_rounds(
+            config, forecast.population, online_count, _OUTAGE_SHORTAGE_PROBABILITY
+        )
+        target_rounds = min(target_rounds, max(margin_rounds, config.min_window_rounds))
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
         max_rounds = max(max_rounds, next_rounds // MAX_WINDOW_DIVISOR)
         target_rounds, *later_rounds = (min(count, max_rounds) for count in (target_rounds, *later_rounds))
+        if _are_short_windows_unused(committed, forecast):
+            target_rounds, *later_rounds = (
+                max(n, config.min_window_rounds) for n in (target_rounds, *later_rounds)
+            )
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
     return next_rounds, replace(forecast, window_rounds=planned_rounds)
+
+
+def _are_short_windows_unused(committed: CommittedState, forecast: Forecast) -> bool:
+    """Return True if agents lack the bytes or the episodes for windows below `min_window_rounds`."""
+    config = committed.state.config
+    length_ratio = max(window.round_count for window in committed.state.windows) / config.min_window_rounds
+    max_count = min(length_ratio, 2 * config.max_adversary_fraction) * forecast.population
+    return length_ratio < 1 and _count_decided_rows_per_window(committed) <= max_count
 
 
 def _count_decided_rows_per_window(committed: CommittedState) -> float:
