@@ -356,3 +356,17 @@ def test_standby_prepares_every_step_that_takes_under_half_a_round(tmp_path):
             await asyncio.wait_for(await_condition(lambda: prepared_rounds == [0, 1]), 2.5)
 
     asyncio.run(follow_leader())
+
+
+def test_one_long_preparation_does_not_raise_the_estimate_but_two_do(tmp_path):
+    coordinator, learner = Coordinator(path=tmp_path / "archive"), CountingLearner()
+    worker = StepWorker(tmp_path / "archive", learner)
+
+    async def measure_preparation(round_index, seconds):
+        learner.prepare_step = lambda _: time.sleep(seconds)
+        worker.start_preparation(replace(coordinator.state, round_index=round_index))
+        await await_condition(lambda: not worker.preparation_seconds)
+        return worker.last_preparation_seconds
+
+    estimates = [asyncio.run(measure_preparation(*case)) for case in enumerate([0, 0.2, 0.2])]
+    assert estimates[1] <= estimates[0] and estimates[2] >= 0.2

@@ -75,6 +75,7 @@ class StepWorker:
         self._executor = ThreadPoolExecutor(1, "step")
         self._preparation: asyncio.Future[None] | None = None
         self._preparation_start_time = self.last_preparation_seconds = 0.0
+        self._previous_seconds = float("inf")
         self._prepared_key: tuple[int, int, int] | None = None
 
     @property
@@ -102,9 +103,11 @@ class StepWorker:
         self._early_rows, start_cpu_seconds = None, time.process_time()
         self._archive.refresh_state()
         self._learner.prepare_step(create_step_context(self._archive))
-        self.last_preparation_seconds = max(  # with several threads, the CPU time is the longer one
+        seconds = max(  # with several threads, the CPU time is the longer one
             time.monotonic() - self._preparation_start_time, time.process_time() - start_cpu_seconds
         )
+        # One long preparation is no sign of load: it may have spanned a pause of the process.
+        self.last_preparation_seconds, self._previous_seconds = min(seconds, self._previous_seconds), seconds
 
     async def prepare_rows(self, candidates: list[Candidate]) -> None:
         """Do the per-row work for the open round's `candidates` so far."""
