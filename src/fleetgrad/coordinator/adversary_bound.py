@@ -7,11 +7,6 @@ from scipy.special import bdtr, bdtrc
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 
-_OUTAGE_FRACTION = 0.7
-"""Of `min_active_agents`. With fewer active agents, a window may be shorter than `min_window_rounds`."""
-MAX_WINDOW_DIVISOR = 4
-"""Limits how far a shortage of rows can raise each agent's traffic."""
-
 
 def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
     """Return the count of adversaries with a slot that is exceeded with `bound_failure_probability`.
@@ -45,12 +40,9 @@ def find_max_window_rounds(
     """
     if active_count <= 2 * config.max_adversary_fraction * population:
         return config.max_window_rounds
-    min_rounds = config.min_window_rounds
-    if active_count < _OUTAGE_FRACTION * config.min_active_agents:
-        min_rounds = math.ceil(min_rounds / MAX_WINDOW_DIVISOR)
-    for round_count in range(config.max_window_rounds, min_rounds, -1):
+    for round_count in range(config.max_window_rounds, 1, -1):
         bound = compute_adversary_bound(config, population, 1 / round_count)
         short_count = min(compute_min_row_count(config, bound) - 1, active_count)
         if bdtr(short_count, active_count, 1 / round_count) <= shortage_probability:
             return round_count
-    return min_rounds
+    return 1

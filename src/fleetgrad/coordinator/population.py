@@ -10,11 +10,12 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.adversary_bound import MAX_WINDOW_DIVISOR, find_max_window_rounds
+from fleetgrad.coordinator.adversary_bound import find_max_window_rounds
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.slots import choose_first_window_rounds, choose_window_rounds, plan_window_rounds
+from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import OutcomeCode
 
 MIN_PARTICIPATION = 0.85
@@ -28,6 +29,10 @@ ARRIVAL_SECONDS = 600.0
 _OUTAGE_ONLINE_FRACTION = 0.6
 _OUTAGE_SHORTAGE_PROBABILITY = 0.3
 """Windows react too late for an outage, so they keep this margin (journal/carrier-outages.md)."""
+_MAX_OUTAGE_FRACTION = 0.7
+"""Of `min_active_agents`. With fewer active agents, a window may be shorter than `min_window_rounds`."""
+_MAX_WINDOW_DIVISOR = 4
+"""Limits how far a shortage of rows can raise each agent's traffic."""
 
 
 def read_forecast(committed: CommittedState) -> Forecast:
@@ -61,12 +66,12 @@ def count_active_agents(committed: CommittedState, forecast: Forecast, row_count
 
 
 def advance_forecast(
-    committed: CommittedState, forecast: Forecast, active_count: int, max_rounds: int
+    committed: CommittedState, forecast: Forecast, active_count: int, row_count: int
 ) -> tuple[int, Forecast]:
     """Return the next window's length and its forecast, given the `active_count` of the current window.
 
-    Later windows are cut to `max_rounds`, although that moves their slots. Most agents learn of it at their
-    slot in the next window, and the submissions of the others wait for a slot.
+    If rounds may lack rows, later windows are cut, although that moves their slots. Most agents learn of it
+    at their slot in the next window, and the submissions of the others wait for a slot.
     """
     state, config = committed.state, committed.state.config
     forecast = _update_population(committed, forecast, active_count)
@@ -84,14 +89,24 @@ def advance_forecast(
         )
         target_rounds = min(target_rounds, max(margin_rounds, config.min_window_rounds))
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
-        max_rounds = max(max_rounds, next_rounds // MAX_WINDOW_DIVISOR)
-        target_rounds, *later_rounds = (min(count, max_rounds) for count in (target_rounds, *later_rounds))
-        if _are_short_windows_unused(committed, forecast):
-            target_rounds, *later_rounds = (
-                max(n, config.min_window_rounds) for n in (target_rounds, *later_rounds)
-            )
+        max_rounds = _choose_max_window_rounds(state, forecast.population, active_count, row_count)
+        max_rounds = max(max_rounds, next_rounds // _MAX_WINDOW_DIVISOR)
+        min_rounds = config.min_window_rounds if _are_short_windows_unused(committed, forecast) else 1
+        target_rounds, *later_rounds = (
+            max(min(n, max_rounds), min_rounds) for n in (target_rounds, *later_rounds)
+        )
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
     return next_rounds, replace(forecast, window_rounds=planned_rounds)
+
+
+def _choose_max_window_rounds(state: State, population: int, active_count: int, row_count: int) -> int:
+    """The `row_count` of the window's last round shows an outage that began too late for `active_count`."""
+    config, slot_probability = state.config, state.slot_span.slot_probability
+    counts = (active_count, round(row_count / slot_probability))
+    max_rounds = min(find_max_window_rounds(config, population, count) for count in counts)
+    highest_count = min(active_count, (row_count + math.sqrt(row_count)) / slot_probability)
+    is_outage = highest_count < _MAX_OUTAGE_FRACTION * config.min_active_agents
+    return max(max_rounds, math.ceil(config.min_window_rounds / (_MAX_WINDOW_DIVISOR if is_outage else 1)))
 
 
 def _are_short_windows_unused(committed: CommittedState, forecast: Forecast) -> bool:

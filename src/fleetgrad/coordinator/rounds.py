@@ -12,7 +12,6 @@ from fleetgrad.coordinator.adversary_bound import (
     compute_adversary_bound,
     compute_min_row_count,
     compute_required_count,
-    find_max_window_rounds,
 )
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
@@ -230,10 +229,7 @@ def compute_round(
     active_count, next_window_rounds, forecast = state.active_count, 0, read_forecast(committed)
     if state.round_index == state.window.last_round:
         active_count = count_active_agents(committed, forecast, row_count)
-        # The last round shows an outage that began too late in the window to lower its count much.
-        counts = (active_count, round(row_count / state.slot_span.slot_probability))
-        max_rounds = min(find_max_window_rounds(state.config, forecast.population, n) for n in counts)
-        next_window_rounds, forecast = advance_forecast(committed, forecast, active_count, max_rounds)
+        next_window_rounds, forecast = advance_forecast(committed, forecast, active_count, row_count)
     body = Round(
         round_index=state.round_index,
         step=step,
