@@ -1,6 +1,6 @@
 """A second history checker. It imports nothing from fleetgrad, so the two cannot share a bug.
 
-Usage: python tests/faults/audit/checker.py HISTORY_DIRECTORY ARCHIVE...
+Usage: python tests/faults/audit/checker.py HISTORY_DIRECTORY SERVER_KEY_FILE ARCHIVE...
 
 Read every replica's archive after the history has ended and the replicas have caught up. All history files
 must come from machines whose clocks differ by less than CLOCK_SKEW_SECONDS.
@@ -23,7 +23,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 CLOCK_SKEW_SECONDS = 0.01
-APPLIED, CONFLICT, REVOKED, PENDING = 1, 5, 7, 16
+APPLIED, FILTERED, SUPERSEDED, CONFLICT, REVOKED, PENDING = 1, 3, 4, 5, 7, 16
 REPEATED_ROLLBACK_VERSIONS = 2880
 MANIFEST_RECORD = struct.Struct("<IIQ8sB")
 
@@ -77,9 +77,33 @@ class Findings:
         }
 
 
+class Slots:
+    """Recomputes each agent's slots from the server's key and the committed window lengths."""
+
+    def __init__(self, server_key):
+        self.server_key, self.windows, self.first_open_round = server_key, [], 0
+
+    def add_window(self, round_count):
+        first_round = self.windows[-1].stop if self.windows else 0
+        self.windows.append(range(first_round, first_round + round_count))
+
+    def compute_slot(self, agent_index, window_index):
+        message = struct.pack("<IQ", agent_index, window_index // 32)
+        digest = hashlib.blake2b(message, key=self.server_key, person=b"fleetgrad-slots").digest()
+        window = self.windows[window_index]
+        return window[struct.unpack("<32H", digest)[window_index % 32] % len(window)]
+
+    def has_open_slot(self, agent_index, round_index):
+        return any(
+            self.first_open_round <= self.compute_slot(agent_index, window_index) <= round_index
+            for window_index in range(len(self.windows))[-2:]
+        )
+
+
 class Audit(Findings):
-    def __init__(self):
+    def __init__(self, server_key):
         super().__init__()
+        self.slots, self.quarantined_indexes = Slots(server_key), set()
         self.names, self.agent_indexes, self.revoked_names = [None], {}, set()  # indexes start at 1
         self.decisions, self.policy_digests = {}, {}
         self.version = self.invalidation_version = 0
@@ -102,8 +126,19 @@ class Audit(Findings):
 
     def replay_entry(self, kind, fields):
         match kind, fields:
-            case ("genesis", [_, _, config, *_]) | ("reconfiguration", [config, *_]):
+            case "genesis", [_, _, config, *rest]:
                 self.config = config
+                ideal_rounds = config["min_active_agents"] // config["target_round_size"]
+                usual_rounds = min(
+                    max(ideal_rounds, config["min_window_rounds"]), config["max_window_rounds"]
+                )
+                self.slots.add_window(rest[0] if rest and rest[0] else usual_rounds)
+            case "reconfiguration", [config, *_]:
+                self.config = config
+            case "quarantine", [agent_indexes, False, *_]:
+                self.quarantined_indexes.update(agent_indexes)
+            case "quarantine", [agent_indexes, True, *_]:
+                self.quarantined_indexes.difference_update(agent_indexes)
             case "enrolment", [devices, *_]:
                 for name, *_ in devices:
                     if self.agent_indexes.setdefault(name, len(self.names)) == len(self.names):
@@ -122,17 +157,41 @@ class Audit(Findings):
             case "job_update", [_, _, _, _, _, _, step, *_] if step:
                 self.add_version(step)
                 self.invalidation_version = self.version
-            case "round", [round_index, step, manifest, pause_reason, _, _, adversary_bound, *_]:
-                self.next_round = round_index + 1
-                applied_count = self.replay_manifest(manifest, step[0] if step else None)
-                if step:
-                    min_count = max(self.config["min_accepted_count"], adversary_bound + 1)
-                    is_allowed = applied_count >= min_count and not self.is_paused
-                    self.check_promise("pause_rule", is_allowed, round_index, applied_count, min_count)
-                    self.add_version(step)
-                else:
-                    self.check_promise("pause_rule", pause_reason and not applied_count, round_index)
-                    self.counts["paused " + pause_reason.split(":")[0]] += 1
+            case "round", _:
+                self.replay_round(fields)
+
+    def replay_round(self, fields):
+        round_index, step, manifest, pause_reason, consumes_slots, _, adversary_bound, _, next_rounds, *_ = (
+            fields
+        )
+        self.next_round = round_index + 1
+        records = list(decode_manifest(manifest))
+        self.check_slots(records, round_index, consumes_slots, next_rounds)
+        applied_count = self.replay_manifest(records, step[0] if step else None)
+        if step:
+            min_count = max(self.config["min_accepted_count"], adversary_bound + 1)
+            is_allowed = applied_count >= min_count and not self.is_paused
+            self.check_promise("pause_rule", is_allowed, round_index, applied_count, min_count)
+            self.add_version(step)
+        else:
+            self.check_promise("pause_rule", pause_reason and not applied_count, round_index)
+            self.counts["paused " + pause_reason.split(":")[0]] += 1
+
+    def check_slots(self, records, round_index, consumes_slots, next_window_rounds):
+        """A filtered row counts too, because it influences the filter. A quarantined agent has no row."""
+        row_counts = Counter(
+            agent_index
+            for agent_index, *_, code in records
+            if code in (APPLIED, SUPERSEDED)
+            or (code == FILTERED and agent_index not in self.quarantined_indexes)
+        )
+        for agent_index, row_count in row_counts.items():
+            is_allowed = row_count == 1 and self.slots.has_open_slot(agent_index, round_index)
+            self.check_promise("one_row_per_window", is_allowed, self.names[agent_index], round_index)
+        if row_counts or consumes_slots:
+            self.slots.first_open_round = round_index + 1
+        if next_window_rounds:
+            self.slots.add_window(next_window_rounds)
 
     def replay_pause(self, reason, plan):
         """An entry with a `plan` is the learner's, and any other is an operator's."""
@@ -154,20 +213,18 @@ class Audit(Findings):
     def get_min_base_version(self):
         return max(self.version - self.config["max_version_lag"], self.invalidation_version)
 
-    def replay_manifest(self, manifest, version):
+    def replay_manifest(self, records, version):
         """Return the number of applied submissions."""
-        applied_names = set()
-        for agent_index, sequence, base_version, digest, code in decode_manifest(manifest):
+        for agent_index, sequence, base_version, digest, code in records:
             name = self.names[agent_index]
             self.check_promise("at_most_once", (name, sequence) not in self.decisions, name, sequence)
             self.decisions[name, sequence] = Decision(digest, base_version, code, version)
             if code == APPLIED:
                 is_fresh = self.get_min_base_version() <= base_version <= self.version
                 self.check_promise("version_lag", is_fresh, name, sequence, base_version, version)
-                is_eligible = name not in self.revoked_names and name not in applied_names
+                is_eligible = name not in self.revoked_names and agent_index not in self.quarantined_indexes
                 self.check_promise("manifest_authentic", is_eligible, name, version)
-                applied_names.add(name)
-        return len(applied_names)
+        return sum(code == APPLIED for *_, code in records)
 
     def replay_events(self, events):
         requests, sent, outcomes, highest_versions = {}, set(), {}, defaultdict(int)
@@ -246,16 +303,17 @@ class Audit(Findings):
             )
 
 
-def audit_history(events, archives):
-    audit = Audit()
+def audit_history(server_key, events, archives):
+    audit = Audit(server_key)
     audit.replay_archives(archives)
     audit.replay_events(events)
     return {"version": audit.version, **audit.create_report()}
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 3:
+    if len(sys.argv) < 4:
         sys.exit(__doc__)
-    report = audit_history(read_events(sys.argv[1]), [read_entries(path) for path in sys.argv[2:]])
+    archives = list(map(read_entries, sys.argv[3:]))
+    report = audit_history(Path(sys.argv[2]).read_bytes(), read_events(sys.argv[1]), archives)
     print(json.dumps(report))
     sys.exit(bool(report["violation_counts"]))

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.entries import Round, decode_entry, encode_entry
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
 from fleetgrad.coordinator.rollout import create_rollout, may_device_act
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import OutcomeCode
 from tests.faults.audit.checker import Audit, audit_history
 from tests.faults.audit.permissions import audit_permissions, compute_rollout_rank
+from tests.faults.model.replicas import SERVER_PRIVATE_KEY
 from tests.faults.model.schedule import _Schedule
 
 
@@ -33,15 +35,20 @@ def recording():
 @pytest.mark.parametrize("seed", range(20))
 def test_model_history_has_no_violation(seed):
     events, log = record_history(seed)
-    report = audit_history(events, [log, log, log[:1]])
+    report = audit_history(SERVER_PRIVATE_KEY, events, [log, log, log[:1]])
     assert report["examples"] == {}
     assert report["counts"]["acknowledged"] > 0
 
 
 def test_version_on_a_minority_and_diverged_replica_are_found(recording):
     events, log = recording
-    assert "version_durable" in audit_history(events, [log, log[:2], log[:2]])["violation_counts"]
-    assert list(audit_history(events, [log, log, [*log[:2], log[3]]])["violation_counts"]) == ["total_order"]
+    assert (
+        "version_durable"
+        in audit_history(SERVER_PRIVATE_KEY, events, [log, log[:2], log[:2]])["violation_counts"]
+    )
+    assert list(
+        audit_history(SERVER_PRIVATE_KEY, events, [log, log, [*log[:2], log[3]]])["violation_counts"]
+    ) == ["total_order"]
 
 
 @pytest.mark.parametrize(
@@ -67,7 +74,7 @@ def test_seeded_reply_is_found(recording, promise):
             queries = [[10**6, "00"]] * 2
             outcomes = [[10**6, OutcomeCode.STALE, 0], [10**6, OutcomeCode.FILTERED, 0]]
     events += [["request", time, name, 0, 0, 0, None, queries], ["reply", time, name, 0, 0, outcomes, part]]
-    assert promise in audit_history(events, [log])["violation_counts"]
+    assert promise in audit_history(SERVER_PRIVATE_KEY, events, [log])["violation_counts"]
 
 
 @pytest.mark.parametrize(
@@ -76,6 +83,10 @@ def test_seeded_reply_is_found(recording, promise):
         ("at_most_once", lambda records: records + records[:1]),
         ("version_lag", lambda records: [record._replace(base_version=0) for record in records]),
         ("manifest_authentic", lambda records: [record._replace(digest=bytes(8)) for record in records]),
+        (
+            "one_row_per_window",
+            lambda records: [*records, records[0]._replace(sequence=10**6, code=OutcomeCode.FILTERED)],
+        ),
         ("pause_rule", lambda records: records[:1]),
     ],
 )
@@ -84,7 +95,14 @@ def test_seeded_manifest_is_found(recording, promise, change_records):
     entry = next(e for e in map(decode_entry, reversed(log)) if isinstance(e.body, Round) and e.step)
     body = replace(entry.body, manifest=encode_manifest(change_records(decode_manifest(entry.body.manifest))))
     changed_log = [*log[: entry.index], encode_entry(replace(entry, body=body)), *log[entry.index + 1 :]]
-    assert promise in audit_history(events, [changed_log])["violation_counts"]
+    assert promise in audit_history(SERVER_PRIVATE_KEY, events, [changed_log])["violation_counts"]
+
+
+def test_gateway_that_ignores_slots_is_found(monkeypatch):
+    monkeypatch.setattr(SlotAssigner, "has_slot", lambda *_: True)
+    events, log = record_history(5)  # its windows have two rounds
+    report = audit_history(SERVER_PRIVATE_KEY, events, [log])
+    assert list(report["violation_counts"]) == ["one_row_per_window"]
 
 
 @pytest.mark.parametrize(
@@ -97,7 +115,7 @@ def test_seeded_manifest_is_found(recording, promise, change_records):
     ],
 )
 def test_seeded_second_rollback_is_found(second_resume_round, digest, resume_plan, expected):
-    audit, first_plan = Audit(), [0, b"", "", 0]
+    audit, first_plan = Audit(SERVER_PRIVATE_KEY), [0, b"", "", 0]
     for kind, *fields in [
         ["pause", "automatic", first_plan],
         ["rollback", 0, [1, b"", b"a"]],
