@@ -176,3 +176,22 @@ def test_idle_days_of_an_air_conditioner_are_measurements(read_text, running_wh)
 def test_register_that_restarts_is_refused(read_text):
     with pytest.raises(InputError, match="meter='a' almost only rise"):
         read_text(format_series([*range(0, 24_000, 1000)] * 2))
+
+
+@pytest.mark.parametrize("batch_row_count", [7, 10_000])
+def test_row_order_and_batches_do_not_change_the_readings(read_text, monkeypatch, batch_row_count):
+    monkeypatch.setattr("fleetgrad.reports.rollout.meter_file.BATCH_ROW_COUNT", batch_row_count)
+    rng = np.random.default_rng(0)
+    expected_wh = rng.integers(1, 3000, (260, 2))
+    rows = [
+        f'{2 * meter + hour},m{meter:03},14/07/2026,{hour}:00,"{wh:,}",Wh'
+        if meter % 3
+        else f"{2 * meter + hour},m{meter:03},14/07/2026,{hour}:00,{wh / 1000:.4f},kWh"
+        for (meter, hour), wh in np.ndenumerate(expected_wh)
+    ]
+    text = "\n".join(["id,meter,date,start,usage,unit", *rng.permutation(rows + rows[:20])])
+    np.testing.assert_allclose(1000 * read_text(text).energy_kwh, expected_wh, rtol=1e-6)
+    with pytest.raises(InputError, match="another row has a different reading"):
+        read_text(text + "\n1,m000,14/07/2026,0:00,9,kWh")
+    with pytest.raises(InputError, match="meaning of a row: id"):
+        read_text(text + "\ncancelled,m000,14/07/2026,2:00,9,kWh")

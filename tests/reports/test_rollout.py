@@ -1,6 +1,8 @@
 import json
+import signal
 from collections import Counter
 from datetime import UTC, date
+from functools import partial
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import find_experiment
 from fleetgrad.reports.rollout.readings import MeterReadings
 from fleetgrad.reports.rollout.report import create_report
+from fleetgrad.reports.rollout.workers import run_in_child_process
 from tests.reports.meters import IS_EVENT, STARTS, WEEK, Change, Fleet
 
 
@@ -52,6 +55,21 @@ def test_larger_share_for_large_meters_does_not_bias_the_difference():
     sizes = fleet.control.mean(axis=1)
     fractions = np.where(sizes > np.median(sizes), 0.5, 0.1)
     assert fleet.run_trials(fractions, 20, WEEK)["energy_kwh"][0] >= 0.85
+
+
+def test_blocks_do_not_change_the_estimates(monkeypatch):
+    fleet = Fleet(100)
+    history, energies = fleet.assign_arms(0.5, 0)
+    energies[::3, -30], energies[:, -50] = np.nan, np.nan
+    expected = fleet.create_report(history, energies).metrics
+    monkeypatch.setattr("fleetgrad.reports.rollout.power.BLOCK_READING_COUNT", 500)
+    for name, effect in fleet.create_report(history, energies).metrics.items():
+        assert vars(effect.difference) == pytest.approx(vars(expected[name].difference), abs=1e-4)
+
+
+def test_killed_child_process_is_a_memory_error():
+    with pytest.raises(MemoryError):
+        run_in_child_process(partial(signal.raise_signal, signal.SIGKILL))
 
 
 def test_missing_readings_are_not_counted_as_savings():

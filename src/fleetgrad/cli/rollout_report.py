@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 from datetime import datetime
+from functools import partial
+from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NamedTuple
 
@@ -18,6 +20,8 @@ from fleetgrad.config.tables import read_table
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import ArmHistory, find_experiment
+from fleetgrad.reports.rollout.meter_format import MeterFormat
+from fleetgrad.reports.rollout.workers import run_in_child_process
 
 if TYPE_CHECKING:  # the other rollout commands do not wait for SciPy
     from fleetgrad.reports.rollout.report import RolloutReport
@@ -76,6 +80,20 @@ def _read_scenario_calendar(path: Path) -> tuple[CalendarConfig, Calendar]:
     return config, read_calendar(replace(config, weather_file=""))
 
 
+def _create_report(
+    path: Path, file_format: MeterFormat, zone_name: str, until: datetime | None, rollout: CommittedRollout
+) -> "RolloutReport":
+    from fleetgrad.reports.rollout.meter_file import read_meter_file
+    from fleetgrad.reports.rollout.report import create_report
+
+    zone = load_time_zone(zone_name)
+    readings = read_meter_file(path, zone_name, file_format)
+    end = readings.starts[-1] + readings.interval_seconds
+    end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
+    experiment = find_experiment(rollout.history, readings.names, readings.starts[0], end)
+    return create_report(readings, experiment, zone, rollout.calendar_config, rollout.calendar)
+
+
 def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], CommittedRollout]) -> None:
     """`read_rollout` receives the cluster directory."""
 
@@ -102,10 +120,6 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         as_json: JsonOption = False,
     ) -> None:
         """Compare the meters of the devices that act on the policy with those of the control group."""
-        from fleetgrad.reports.rollout.meter_format import MeterFormat
-        from fleetgrad.reports.rollout.reader_process import read_in_child_process
-        from fleetgrad.reports.rollout.report import create_report
-
         file_format = convert_table(
             read_toml(format_path) if format_path else {}, MeterFormat, str(format_path)
         )
@@ -116,12 +130,11 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
             config, calendar = _read_scenario_calendar(scenario)
         if not (zone_name := time_zone or (config and config.time_zone)):
             raise InputError("the job has no calendar; pass --time-zone, or a --scenario with a calendar")
-        zone = load_time_zone(zone_name)
-        readings = read_in_child_process(meter_file, zone_name, file_format)
-        end = readings.starts[-1] + readings.interval_seconds
-        end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
-        experiment = find_experiment(history, readings.names, readings.starts[0], end)
-        report = create_report(readings, experiment, zone, config, calendar)
+        import_module("fleetgrad.reports.rollout.report")  # once for both processes
+        rollout = CommittedRollout(history, config, calendar)
+        report = run_in_child_process(
+            partial(_create_report, meter_file, file_format, zone_name, until, rollout)
+        )
         _print_report(report, as_json)
         if plot:
             from fleetgrad.reports.rollout.plot import plot_rollout_report

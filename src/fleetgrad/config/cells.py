@@ -4,6 +4,7 @@ import math
 import re
 import unicodedata
 from datetime import UTC, datetime, timedelta, tzinfo
+from functools import lru_cache, partial
 
 from dateutil import parser as date_parser
 
@@ -20,6 +21,7 @@ def _compile_number_pattern(decimal_mark: str, group_mark: str) -> re.Pattern[st
 _NUMBER_PATTERNS = {".": _compile_number_pattern(".", ","), ",": _compile_number_pattern(",", ".")}
 _CURRENCY_PATTERN = re.compile("[$£¥€₹₩]")  # not ¢, which changes the unit
 _NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
+_DATE_AND_TIME_PATTERN = re.compile(r"(\w+[-./ ]\w+[-./, ]+\d+) +(\d\d?:\d\d.*)")
 TIME_OF_DAY_PATTERN = re.compile(r"\d{1,2}(?::\d\d){1,2}\s*(?:[AP]M)?|\d{1,2}\s*[AP]M", re.IGNORECASE)
 _FRACTIONAL_TIME_PATTERN = re.compile(r"\d[ T]\d\d(?::\d\d)?[.,]\d+(?:Z|[+-][\d:]+)?$")
 _RANGE_PATTERN = re.compile(
@@ -67,20 +69,15 @@ def parse_numbers(texts: list[str], is_comma_separated: bool) -> list[float]:
 
 def _infer_day_first(texts: list[str], default: bool | None) -> bool:
     """Decide the order of dates such as 01/07/2026 from the values above 12. Dotted dates are day first."""
-    dates = {
-        index: match for index, text in enumerate(texts) if (match := _NUMERIC_DATE_PATTERN.search(text))
-    }
-    day_first = [index for index, match in dates.items() if int(match[1]) > 12]
-    month_first = [index for index, match in dates.items() if int(match[3]) > 12]
+    dates = [(i, match) for i, match in enumerate(map(_NUMERIC_DATE_PATTERN.search, texts)) if match]
+    day_first, month_first = ([i for i, match in dates if int(match[group]) > 12] for group in (1, 3))
     if day_first and month_first:
         raise CellError(max(day_first[0], month_first[0]), "the column mixes day-first and month-first dates")
     if day_first or month_first:
         return bool(day_first)
-    for index, match in dates.items():
+    for index, match in dates:
         if default is None and match[2] != "." and int(match[1]) != int(match[3]):
-            raise CellError(
-                index, "ambiguous order of day and month; write YYYY-MM-DD, or set `is_day_first`"
-            )
+            raise CellError(index, "ambiguous order of day and month; write YYYY-MM-DD or set `is_day_first`")
     return default is not False
 
 
@@ -90,6 +87,7 @@ def _resolve_offset(name: str | None, offset_seconds: int | None) -> int | None:
     return offset_seconds
 
 
+@lru_cache(maxsize=4096)
 def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
     # dateutil reads UTC+2 in the POSIX sense, as two hours behind UTC.
     text = re.sub(r"(?:UTC|GMT)\s*(?=[+-])", "", unicodedata.normalize("NFKC", text).upper())
@@ -101,17 +99,13 @@ def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
     try:
         value = datetime.fromisoformat(text)
     except ValueError:
+        if (match := _DATE_AND_TIME_PATTERN.fullmatch(text)) and match[1] != "2000-01-01":  # the parts repeat
+            day, value = (_parse_timestamp(t, is_day_first) for t in (match[1], f"2000-01-01 {match[2]}"))
+            return datetime.combine(day, value.timetz()) + timedelta(days=midnight_count)
+        is_day_first &= _NUMERIC_DATE_PATTERN.search(text) is not None
+        parse = partial(date_parser.parse, text, dayfirst=is_day_first, tzinfos=_resolve_offset)
         # A field that the text lacks comes from `default`, so two defaults reveal it.
-        value, other = (
-            date_parser.parse(
-                text,
-                default=default,
-                dayfirst=is_day_first and _NUMERIC_DATE_PATTERN.search(text) is not None,
-                tzinfos=_resolve_offset,
-            )
-            for default in (datetime(2000, 1, 1), datetime(2004, 3, 3))
-        )
-        if value != other:
+        if (value := parse(default=datetime(2000, 1, 1))) != parse(default=datetime(2004, 3, 3)):
             raise ValueError("the year, month or day is missing") from None
     if (value.utcoffset() or timedelta()) < timedelta(hours=-_MAX_NEGATIVE_OFFSET_HOURS):
         raise ValueError("a range of times, or a UTC offset below -12:00; write one time per cell")

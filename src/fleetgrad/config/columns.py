@@ -34,10 +34,9 @@ _SIGNIFICANT_NAME = re.compile(
     r"(^|_)(units?|uom|days?|hours?|tz|dst|utc|end|state|active|test)(_|$)|date(_|$)|time|week|month|year|season"
     r"|offset|duration|status|cancel|announc|noti[fc]|multipl|scale|factor|direction|channel"
 )
-_SIGNIFICANT_VALUE = re.compile(
-    r"cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|\b(utc|gmt)\b|hour.ending"
-    r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)",
-    re.IGNORECASE,
+SIGNIFICANT_VALUE = re.compile(
+    r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|\b(utc|gmt)\b|hour.ending"
+    r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
 )
 
 
@@ -46,7 +45,7 @@ def _is_insignificant(name: str, texts: Iterable[str]) -> bool:
     values = set(texts)
     if not any(values):
         return True
-    if _SIGNIFICANT_NAME.search(name) or any(map(_SIGNIFICANT_VALUE.search, values)):
+    if _SIGNIFICANT_NAME.search(name) or any(map(SIGNIFICANT_VALUE.search, values)):
         return False
     return len(values) == 1 or _DESCRIPTIVE_NAME.fullmatch(name) is not None
 
@@ -108,7 +107,7 @@ class Schema:
     def read_rows(self, path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
         """Return the selected rows of a file, and its columns' roles."""
         table = read_table(path, *self.describe_header(file_format))
-        for text in filter(_SIGNIFICANT_VALUE.search, sorted(table.unnamed_texts)):
+        for text in filter(SIGNIFICANT_VALUE.search, sorted(table.unnamed_texts)):
             raise InputError(
                 f"{path}: the column with the value {text!r} has no header; name it or delete it"
             )

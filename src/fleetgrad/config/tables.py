@@ -19,7 +19,8 @@ from fleetgrad.errors import InputError
 MAX_FILE_BYTES = 512 * 2**20
 MAX_HEADER_LINE = 50
 _DELIMITERS = ",;\t|"
-_SPACE_PATTERN = re.compile("[\u00a0\u2000-\u200a\u202f\u205f\u3000]")
+SPACES = "[\u00a0\u2000-\u200a\u202f\u205f\u3000]"
+"""Non-breaking and other typographic spaces, which are read as U+0020."""
 
 Value = TypeVar("Value")
 Row = tuple[int, list[str]]
@@ -65,11 +66,6 @@ def normalize_name(text: str) -> str:
     return re.sub(r"[\W_]+", "_", text.casefold()).strip("_")
 
 
-def normalize_spaces(text: str) -> str:
-    """Replace non-breaking and other typographic spaces with U+0020."""
-    return text if text.isascii() else _SPACE_PATTERN.sub(" ", text)
-
-
 @contextmanager
 def open_text(path: Path, max_bytes: int, encoding: str = "utf-8-sig") -> Iterator[io.TextIOWrapper]:
     try:
@@ -85,7 +81,7 @@ def open_text(path: Path, max_bytes: int, encoding: str = "utf-8-sig") -> Iterat
 
 def read_lines(path: Path, encoding: str = "utf-8-sig") -> list[str]:
     with open_text(path, MAX_FILE_BYTES, encoding) as file:
-        return list(map(normalize_spaces, file))
+        return [line if line.isascii() else re.sub(SPACES, " ", line) for line in file]
 
 
 def split_rows(path: Path, lines: list[str], delimiter: str, first_line: int) -> Iterator[Row]:

@@ -1,5 +1,6 @@
 """Units of prices and meter readings, as a setting, a header or a cell states them."""
 
+import math
 import re
 import unicodedata
 from collections.abc import Mapping
@@ -43,7 +44,7 @@ def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -
             raise ValueError(f"the stated units disagree: {' '.join(words)}")
     if is_energy_required and "energy" not in factors:
         raise ValueError("no energy unit, such as kWh or MWh, is stated")
-    return float(np.prod(list(factors.values())))
+    return math.prod(factors.values())
 
 
 def read_unit_factors(
@@ -52,21 +53,19 @@ def read_unit_factors(
     unit_columns: list[str],
     units: Units,
     setting: tuple[str, str],
-    is_energy_required: bool,
+    is_energy_required: bool = True,
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
     stated = " ".join([header, *_TITLE_UNIT_PATTERN.findall(table.title)])
     common_words = _split_words(setting[1]) + [word for word in _split_words(stated) if word in units]
-    rows = [" ".join(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
-    factors: dict[str, float] = {}
-    for index, text in enumerate(rows):
-        if text not in factors:
-            try:
-                has_empty_cell = not all(table.columns[name][index] for name in unit_columns)
-                words = common_words + _split_words(text)
-                factors[text] = _combine_factors(words, units, is_energy_required or has_empty_cell)
-            except ValueError as error:
-                problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"
-                raise table.create_error(index, [*unit_columns, column][0], problem) from error
-    return np.array([factors[text] for text in rows])
+    rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
+    factors = dict.fromkeys(rows, 1.0)
+    for texts in factors:
+        try:
+            words = common_words + _split_words(" ".join(texts))
+            factors[texts] = _combine_factors(words, units, is_energy_required or "" in texts)
+        except ValueError as error:
+            problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"
+            raise table.create_error(rows.index(texts), [*unit_columns, column][0], problem) from error
+    return np.array([factors[texts] for texts in rows])

@@ -57,17 +57,11 @@ class _Tariff:
         )
 
     def _parse_prices(self, table: Table) -> FloatArray:
-        column = self._roles["price"]
-        factors = read_unit_factors(
-            table,
-            column,
-            [self._roles[role] for role in ("unit", "currency") if role in self._roles],
-            PRICE_UNITS,
-            ("price_unit", self._config.price_unit),
-            is_energy_required=not re.fullmatch(_SCHEMA.patterns["price"], column),
-        )
-        prices: FloatArray = np.array(table.parse_numbers(column)) * factors
-        return prices
+        column, *unit_columns = filter(None, map(self._roles.get, ("price", "unit", "currency")))
+        is_unit_required = not re.fullmatch(_SCHEMA.patterns["price"], column)
+        setting = ("price_unit", self._config.price_unit)
+        factors = read_unit_factors(table, column, unit_columns, PRICE_UNITS, setting, is_unit_required)
+        return factors * table.parse_numbers(column)
 
     def _create_steps(
         self, table: Table, starts: FloatArray, ends: FloatArray, hours: FloatArray
@@ -75,10 +69,8 @@ class _Tariff:
         """The rows are sorted by start, and must cover each of the hours once."""
         prices, column = self._parse_prices(table), self.times.column
         if starts[0] > hours.min():
-            problem = "the tariff begins after midnight of first_day" if self.times.is_dated else ""
-            raise table.create_error(
-                0, column, problem or "no row has a price for the time before this start"
-            )
+            first_hour = "midnight of first_day" if self.times.is_dated else "an hour of the calendar"
+            raise table.create_error(0, column, f"it begins after {first_hour}, for which no row has a price")
         covered_until = np.maximum.accumulate(ends)
         for index in np.flatnonzero((starts[1:] < covered_until[:-1]) & (np.diff(prices) != 0)).tolist():
             problem = f"line {table.line_numbers[index]} has another price for it"

@@ -46,12 +46,10 @@ class _WeatherFile:
             ) from error
         self._records: dict[tuple[int, int, int], dict[int, list[Row]]] = {}
         for line_number, fields in split_rows(path, lines, ",", _HEADER_LINE_COUNT + 1):
-            try:
-                if len(fields) < _MIN_FIELD_COUNT:
-                    raise ValueError(f"{len(fields)} fields; expected at least {_MIN_FIELD_COUNT}")
-                year, month, day, hour = map(int, fields[:4])
-            except ValueError as error:
-                raise InputError(f"{path}, line {line_number}: not an EPW record ({error})") from error
+            if len(fields) < _MIN_FIELD_COUNT or not all(text.strip().isdecimal() for text in fields[:4]):
+                problem = f"expected at least {_MIN_FIELD_COUNT} fields, from year, month, day and hour"
+                raise InputError(f"{path}, line {line_number}: not an EPW record; {problem}")
+            year, month, day, hour = map(int, fields[:4])
             years = self._records.setdefault((month, day, hour), {})
             years.setdefault(year, []).append((line_number, fields))
 

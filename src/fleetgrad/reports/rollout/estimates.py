@@ -13,7 +13,6 @@ from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.reports.statistics import Estimate
 
 _UPPER_PROBABILITY = 0.975
-_PEAK_CANDIDATE_STANDARD_ERRORS = 4
 _RESAMPLE_COUNT = 400
 
 
@@ -46,16 +45,11 @@ class ArmMeans:
         """Estimate the largest column, without the upward bias of the largest noisy mean.
 
         The means plus and minus a resampled error are two independent estimates. One selects the column and
-        the other measures it. The limits allow for any near-peak column being the largest.
+        the other measures it. The limits allow for any column being the largest.
         """
-        errors = self.compute_standard_errors()
-        is_candidate = self.values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= self.values.max()
-        candidates = ArmMeans(
-            self.values[is_candidate], self.meter_counts[is_candidate], self.influences[:, is_candidate]
-        )
         multipliers = np.random.default_rng(0).standard_normal((_RESAMPLE_COUNT, len(self.influences)))
-        noise = multipliers @ candidates.influences
-        values, margins = candidates.values, candidates.compute_margins()
+        noise = multipliers @ self.influences
+        values, margins = self.values, self.compute_margins()
         selected = (values + noise).argmax(axis=1, keepdims=True)
         # The noise of a fixed column has mean 0, and cancels most of the resampling error.
         value = np.take_along_axis(values - noise, selected, axis=1).mean() + noise[:, values.argmax()].mean()

@@ -1,11 +1,10 @@
 """Reading a utility's interval meter export, which has one row per meter and interval.
 
-Polars splits the file and converts the readings. The strict cell readers then see only the first of the rows
-that are alike, so that tens of millions of rows cost no Python call per row.
+Polars streams the file, converts the readings, and gives equal codes to cells that are read alike. The strict
+cell readers see only the first row of each code, so no Python call is made and no text is kept per row.
 """
 
 import re
-from collections.abc import Callable
 from dataclasses import replace
 from functools import reduce
 from itertools import islice
@@ -17,61 +16,57 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.config.columns import TIME_PATTERNS, find_value
+from fleetgrad.config.columns import SIGNIFICANT_VALUE, TIME_PATTERNS, find_value
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
-from fleetgrad.config.tables import (
-    MAX_HEADER_LINE,
-    Table,
-    find_header,
-    normalize_name,
-    normalize_spaces,
-    open_text,
-)
+from fleetgrad.config.tables import MAX_HEADER_LINE, SPACES, Table, find_header, normalize_name, open_text
 from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
-from fleetgrad.reports.rollout.meter_format import (
-    METER_SCHEMA,
-    MeterFormat,
-    complete_format,
-    create_energy_units,
-)
+from fleetgrad.reports.rollout.meter_format import METER_SCHEMA, MeterFormat, complete_format, create_units
 from fleetgrad.reports.rollout.readings import MeterReadings, screen_readings
+from fleetgrad.reports.rollout.workers import map_in_threads
 
 MAX_FILE_BYTES = 16 * 2**30
 MAX_READING_COUNT = 2**29
 """Meters times intervals."""
-_GROUPED_PATTERN = r"^\s*[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}\s*$"
-_ACCOUNT_LABEL = "Account Number"
+BATCH_ROW_COUNT = 2**17
+_GROUPS = {"#meter": ["meter"], "#time": list(TIME_PATTERNS), "#unit": ["unit", "direction"]}
+"""The roles that share a code. The names of derived columns start with `#`."""
+_ACCOUNT_LABEL = "(?i:Account Number)"
 """A Green Button file names its meter in a title row with this label."""
 
-_Expander = Callable[[NDArray[Any]], NDArray[Any]]
-"""Turns one value per distinct row into one per row."""
+
+def _encode_texts(*texts: pl.Expr) -> pl.Expr:
+    """Number the distinct rows of `texts`. A 64-bit hash is several times faster than concatenation."""
+    hashes = reduce(lambda key, text: key.hash() ^ text.hash(), texts, pl.lit(0))
+    key = texts[0].fill_null("") if len(texts) == 1 else hashes.cast(pl.String)
+    return key.cast(pl.Categorical(pl.Categories.random())).to_physical()
 
 
-def _convert_numbers(rows: pl.LazyFrame, name: str) -> pl.LazyFrame:
-    """Read any mark as a decimal point. The true values of one spelling differ from that by one factor."""
-    value, other_text = pl.col(f"#{name}"), pl.col("#other")
-    traits = (
-        other_text.str.contains(","),
-        pl.col(name).str.contains(_GROUPED_PATTERN),
-        value == value.floor(),
-    )
-    spelling = pl.sum_horizontal(trait.cast(pl.UInt8) * 2**index for index, trait in enumerate(traits))
-    own_spelling = pl.when(value.is_finite()).then(None).otherwise(other_text).cast(pl.Categorical)
-    return (
-        rows.with_columns(pl.col(name).cast(pl.Float32, strict=False).alias(f"#{name}"))
-        .with_columns(pl.when(value.is_finite()).then(None).otherwise(name).str.strip_chars().alias("#other"))
-        .with_columns(value.fill_null(other_text.str.replace(",", ".").cast(pl.Float32, strict=False)))
-        .with_columns(
-            pl.when(value.is_finite()).then(value).otherwise(1),
-            (own_spelling.to_physical() + 2 ** len(traits)).fill_null(spelling).alias(f"#{name} spelling"),
-        )
-        .drop("#other")
-    )
+def _match_rows(is_candidate: pl.Expr, text: pl.Expr, pattern: str) -> pl.Expr:
+    """The other rows are searched as empty texts, which costs almost nothing."""
+    return pl.when(is_candidate).then(text).otherwise(pl.lit("")).str.contains(pattern)
+
+
+def _convert_numbers(rows: pl.LazyFrame, name: str, header: str, has_commas: bool) -> pl.LazyFrame:
+    """Read any mark as a decimal point. The true values of one code differ from that by one factor.
+
+    A text that Polars cannot convert has the value 1 and its own code. A missing one becomes null.
+    """
+    value, text = pl.col(f"#{name} value"), pl.col(name)
+    plain = (text.str.replace(",", ".", literal=True) if has_commas else text).str.strip_chars()
+    missing = rf"(?i)^\s*(\s|-|#?n/?a|nan|null|{pl.escape_regex(header)})\s*$"
+    is_grouped = _match_rows(value.abs() >= 1, text, r"^\s*[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}\s*$")
+    code = pl.when(is_grouped).then(0).when(value == value.floor()).then(1).otherwise(2)
+    code += pl.when(has_commas and text.str.contains(",", literal=True)).then(3).otherwise(0)
+    code = (pl.when(value.is_null()).then(text).cast(pl.Categorical).to_physical() + 6).fill_null(code)
+    rows = rows.with_columns(plain.cast(pl.Float32, strict=False).alias(f"#{name} value"))
+    rows = rows.with_columns(pl.when(value.is_finite()).then(value))
+    rows = rows.with_columns(pl.when(text != "", ~_match_rows(value.is_null(), text, missing)).then(text))
+    return rows.with_columns(value.fill_null(text.is_not_null()), code.alias(f"#{name} code"))
 
 
 class _MeterFile:
-    """The selected rows that have a reading. The names of the frame's derived columns start with `#`."""
+    """The selected rows that have a reading: the codes and values of all, and the texts of the first ones."""
 
     def __init__(self, path: Path, user_format: MeterFormat) -> None:
         with open_text(path, MAX_FILE_BYTES) as file:
@@ -79,6 +74,7 @@ class _MeterFile:
         self.format = complete_format(user_format, lines)
         self._header, names, line_count = find_header(path, lines, *METER_SCHEMA.describe_header(self.format))
         self.roles = METER_SCHEMA.assign_roles(path, names, self.format)
+        unread = METER_SCHEMA.list_unread_columns(names, self.roles, self.format)
         rows = pl.scan_csv(
             path.absolute(),
             glob=False,
@@ -90,22 +86,28 @@ class _MeterFile:
             missing_columns="insert",
             extra_columns="ignore",
         )
+        rows = self._add_accounts(rows).with_row_index("#line", line_count + 1)
+        has_commas = self._header.delimiter != "," or '"' in "".join(lines[line_count:])  # affects only speed
+        self.rows = self._add_codes(rows, unread, has_commas)
+        self._first_rows, self.batches = self.rows.clear().collect(), list[pl.DataFrame]()
         try:
-            self.frame = self._collect_rows(self._add_accounts(rows).with_row_index("#line", line_count + 1))
+            for batch in filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT)):
+                self._add_batch(batch)
         except pl.exceptions.PolarsError as error:
             cause = str(error).splitlines()[0][:200]
             raise InputError(f"{path}: expected UTF-8, and quotes around whole values ({cause})") from error
-        if self.frame.is_empty():
+        if not self.batches:
+            for header, value in self.format.select.items():
+                texts = rows.select(pl.col(normalize_name(header)).unique().fill_null("").str.strip_chars())
+                find_value(path, header, texts.collect().to_series().to_list(), value)
             raise InputError(f"{path}: no rows below the header have a reading")
-        for line_number in self.frame["#line"].filter(self.frame["#extra"]).head(1):
+        for line_number in self._first_rows.filter("#extra")["#line"]:
             raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
-        for header, value in self.format.select.items():
-            table, expand = self.find_distinct_rows([name := normalize_name(header)])
-            indexes = find_value(path, header, table.columns[name], value)
-            self.frame = self.frame.filter(expand(np.isin(range(len(table.line_numbers)), indexes)))
-        unread = METER_SCHEMA.list_unread_columns(names, self.roles, self.format)
-        texts = {name: self.find_distinct_rows([name])[0].columns[name] for name in unread}
-        METER_SCHEMA.refuse_significant_columns(path, texts, self.format)
+        texts_by_name = {name: self.create_table(name).columns[name] for name in unread}
+        METER_SCHEMA.refuse_significant_columns(path, texts_by_name, self.format)
+
+    def _get_names(self, *roles: str) -> list[str]:
+        return [self.roles[role] for role in roles if role in self.roles]
 
     def _add_accounts(self, rows: pl.LazyFrame) -> pl.LazyFrame:
         """Without a meter column, each row belongs to the last account that a title row above it names."""
@@ -114,44 +116,60 @@ class _MeterFile:
         if not (first := re.search(rf"(?m)^\W*{_ACCOUNT_LABEL}\W+([\w-]+)", self._header.title)):
             raise InputError(f"{self._header.path}: no meter column; set `columns` in the --format file")
         self.roles["meter"] = "meter"
-        accounts = pl.when(pl.nth(0).str.contains(_ACCOUNT_LABEL)).then(pl.nth(1)).str.extract(r"([\w-]+)")
+        is_label = _match_rows(pl.nth(0) != "Electric usage", pl.nth(0), _ACCOUNT_LABEL)
+        accounts = pl.when(is_label).then(pl.nth(1)).str.extract(r"([\w-]+)")
         return rows.with_columns(meter=accounts.forward_fill().fill_null(first[1]))
 
-    def _collect_rows(self, rows: pl.LazyFrame) -> pl.DataFrame:
-        """Empty rows, title rows and repeated headers have no reading."""
-        numbers = [self.roles[role] for role in ("energy", "export") if role in self.roles]
-        missing = rf"(?i)^\s*(|-|#?n/?a|nan|null|{pl.escape_regex(self._header.headers[numbers[0]])})\s*$"
-        rows = rows.with_columns(
-            pl.col("#extra").str.contains(r"\S"),
-            pl.exclude(*numbers, "#extra", "#line").cast(pl.Categorical),
-        ).filter(~pl.col(numbers[0]).str.contains(missing))
-        rows = rows.with_columns(pl.col(numbers[1:]).fill_null("0"))
-        return reduce(_convert_numbers, numbers, rows).collect(engine="streaming")
+    def _add_codes(self, rows: pl.LazyFrame, unread_names: list[str], has_commas: bool) -> pl.LazyFrame:
+        """Empty rows, title rows and repeated headers have no reading, and are removed."""
+        for header, value in self.format.select.items():
+            pattern = r"(?i)^\s*" + pl.escape_regex(value).replace(" ", r"\s") + r"\s*$"
+            rows = rows.filter(pl.col(normalize_name(header)).fill_null("").str.contains(pattern))
+        for name in (numbers := self._get_names("energy", "export")):
+            rows = _convert_numbers(rows, name, self._header.headers[name], has_commas)
+        rows = rows.drop_nulls(numbers[0]).with_columns(pl.col(numbers).fill_null("0"))
+        codes = {key: _encode_texts(*map(pl.col, self._get_names(*roles))) for key, roles in _GROUPS.items()}
+        for name in unread_names:  # it may differ in every row, so keep only the rows that can refuse it
+            text = pl.col(name).fill_null("").str.strip_chars()
+            is_changed = (text != text.shift()).fill_null(False)
+            codes[name] = 2 * text.str.contains(SIGNIFICANT_VALUE.pattern) + is_changed
+        rows = rows.with_columns(code.alias(f"#{key} code") for key, code in codes.items())
+        return rows.with_columns(pl.col("#extra").str.contains(r"\S"))
 
-    def find_distinct_rows(self, names: list[str], *keys: str) -> tuple[Table, _Expander]:
-        """Return the columns `names` of the first row with each value of `keys`, or else of `names`."""
-        key, *others = ((pl.col(name).to_physical() + 1).fill_null(0) for name in keys or names)
-        codes = self.frame.select(pl.col("#line").first().over(key, *others) if others else key).to_series()
-        rows = self.frame[indexes := codes.arg_unique()]
-        columns = {name: [normalize_spaces(text or "").strip() for text in rows[name]] for name in names}
+    def _add_batch(self, batch: pl.DataFrame) -> None:
+        """Keep the texts of only the rows that have a new code, or more fields than the header."""
+        kept_rows = [batch["#extra"].arg_true().head(1).to_numpy()]
+        for column in batch.select("^#.* code$"):
+            codes, known_codes = column.to_numpy(), self._first_rows[column.name]
+            rows = np.flatnonzero((np.bincount(known_codes, minlength=codes.max() + 1) == 0).take(codes))
+            kept_rows.append(rows[np.unique(codes[rows], return_index=True)[1]])
+        self._first_rows.vstack(batch[np.unique(np.concatenate(kept_rows))], in_place=True)
+        self.batches.append(pl.DataFrame([column.shrink_dtype() for column in batch.select("^#.* .*$")]))
 
-        def expand(values: NDArray[Any]) -> NDArray[Any]:
-            values_by_code = np.zeros(max(codes[indexes]) + 1, values.dtype)
-            values_by_code[codes[indexes]] = values
-            return pl.Series(values_by_code).gather(codes).to_numpy()
+    def _get_first_rows(self, key: str) -> pl.DataFrame:
+        return self._first_rows.unique(f"#{key} code", keep="first", maintain_order=True)
 
-        return replace(self._header, columns=columns, line_numbers=rows["#line"].to_list()), expand
+    def create_table(self, key: str) -> Table:
+        """Return the first row with each code of `key`, which is a column or one of `_GROUPS`."""
+        rows = self._get_first_rows(key)
+        texts = rows.select(pl.col(pl.String).fill_null("").str.replace_all(SPACES, " ").str.strip_chars())
+        return replace(self._header, columns=texts.to_dict(as_series=False), line_numbers=list(rows["#line"]))
 
-    def parse_energies(self, role: str, interval_seconds: float) -> tuple[FloatArray, BoolArray]:
-        """Return each row's net import in kWh, and whether the row is of the export channel."""
-        name, *unit_names = (self.roles[key] for key in (role, "unit", "direction") if key in self.roles)
-        table, expand = self.find_distinct_rows([name, *unit_names], f"#{name} spelling", *unit_names)
-        units, setting = create_energy_units(interval_seconds / HOUR_SECONDS), ("unit", self.format.unit)
-        factors = read_unit_factors(table, name, unit_names, units, setting, is_energy_required=True)
-        values = self.frame[f"#{name}"].to_numpy()
-        examples = values[self.frame["#line"].search_sorted(pl.Series(table.line_numbers, dtype=pl.UInt32))]
-        ratios = np.divide(table.parse_numbers(name), examples, np.ones_like(examples), where=examples != 0)
-        return values * expand(ratios * factors.astype(np.float32)), expand(factors < 0)
+    def expand_values(self, key: str, values: NDArray[Any]) -> pl.Expr:
+        """Turn one value for each row of `create_table(key)` into one for each row of a batch."""
+        codes = self._get_first_rows(key)[f"#{key} code"].to_numpy()
+        values_by_code = pl.Series(np.zeros(codes.max() + 1, values.dtype)).scatter(codes, values)
+        return pl.lit(values_by_code).gather(pl.col(f"#{key} code")) if np.ptp(values) else pl.lit(values[0])
+
+    def parse_energies(self, role: str, interval_seconds: float) -> tuple[pl.Expr, BoolArray]:
+        """Return each row's net import in kWh, and which codes of the units are of the export channel."""
+        name, *unit_names = self._get_names(role, *_GROUPS["#unit"])
+        units, setting = create_units(interval_seconds / HOUR_SECONDS), ("unit", self.format.unit)
+        factors = read_unit_factors(self.create_table("#unit"), name, unit_names, units, setting)
+        values = pl.Series(self.create_table(name).parse_numbers(name), dtype=pl.Float32)
+        ratios = (values / self._get_first_rows(name)[f"#{name} value"]).fill_nan(1).to_numpy()
+        energies = pl.col(f"#{name} value") * self.expand_values(name, ratios)
+        return energies * self.expand_values("#unit", factors.astype(np.float32)), factors < 0
 
 
 def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
@@ -161,9 +179,7 @@ def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
     starts = intervals.starts[is_exact]
     durations = np.diff(np.unique(starts)) if intervals.ends is None else intervals.ends[is_exact] - starts
     if HOUR_SECONDS % (duration := find_mode(durations)):
-        raise InputError(
-            f"{table.path}: the intervals last {duration:g} s; expected an hour or a divisor of it"
-        )
+        raise InputError(f"{table.path}: intervals last {duration:g} s; expected an hour or a divisor of it")
     is_irregular = starts % duration != find_mode(starts % duration)
     is_irregular |= intervals.ends is not None and durations != duration
     for index in np.flatnonzero(is_exact)[is_irregular].tolist():
@@ -174,34 +190,32 @@ def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
     """The hour that daylight saving repeats is left out, unless its times have UTC offsets."""
     file = _MeterFile(path, file_format)
-    roles = file.roles
-    table, expand_times = file.find_distinct_rows([roles[role] for role in TIME_PATTERNS if role in roles])
-    row_starts, interval_seconds = _parse_starts(table, TimeColumns(table, roles, time_zone, file.format))
+    table, meters = file.create_table("#time"), file.create_table("#meter")
+    row_starts, seconds = _parse_starts(table, TimeColumns(table, file.roles, time_zone, file.format))
     starts, interval_indexes = np.unique(row_starts, return_inverse=True)  # NaN is last
-    table, expand_meters = file.find_distinct_rows([roles["meter"]])
     # A leading apostrophe keeps a spreadsheet from rounding a long ID.
-    texts = [text.removeprefix("'") for text in table.columns[roles["meter"]]]
-    if "" in texts:
-        raise table.create_error(texts.index(""), roles["meter"], "expected the meter in every row")
+    if "" in (texts := [text.removeprefix("'") for text in meters.columns[file.roles["meter"]]]):
+        raise meters.create_error(texts.index(""), file.roles["meter"], "expected the meter in every row")
     names, meter_indexes = np.unique(np.array(texts, object), return_inverse=True)
     if (size := len(names) * len(starts)) > MAX_READING_COUNT:
         raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")
-    energies, is_export = file.parse_energies("energy", interval_seconds)
-    if "export" in roles:
-        energies += file.parse_energies("export", interval_seconds)[0]
-
-    cells = expand_meters(meter_indexes.astype(np.int32) * len(starts)).astype(np.intp)
-    cells += expand_times(interval_indexes.astype(np.int32))
-    cells[is_export] += size
-    channels = np.zeros(2 * size, np.float32)
-    channels[:size], channels[cells] = np.nan, energies
-    for row in np.flatnonzero((channels[cells] != energies) & expand_times(~np.isnan(row_starts)))[
-        :1
-    ].tolist():
-        raise InputError(
-            f"{path}, line {file.frame['#line'][row]}: another row has a different reading for this meter "
-            "and interval; keep one channel with `select` in the --format file"
-        )
-    starts = starts[~np.isnan(starts)]
-    net_kwh = np.add(*channels.reshape(2, len(names), -1)[..., : len(starts)])
-    return screen_readings(MeterReadings(names.tolist(), starts, interval_seconds, net_kwh))
+    energy, is_export = file.parse_energies("energy", seconds)
+    if "export" in file.roles:
+        energy += file.parse_energies("export", seconds)[0]
+    offsets = (meter_indexes * len(starts), interval_indexes, is_export * size)
+    cell = reduce(pl.Expr.add, map(file.expand_values, _GROUPS, offsets))
+    channels, is_exact = np.full(size * (1 + is_export.any()), np.nan, np.float32), ~np.isnan(starts)
+    map_in_threads(lambda batch: channels.put(*batch.select(cell=cell, energy=energy)), file.batches)
+    first_rows = np.cumsum([0, *map(len, file.batches)])
+    has_shared_cells = np.count_nonzero(np.isfinite(channels)) < first_rows[-1]
+    for first_row, batch in zip(first_rows, file.batches if has_shared_cells else (), strict=False):
+        cells, energies = map(np.asarray, batch.select(cell=cell, energy=energy))
+        rows = np.flatnonzero(channels.take(cells) != energies)
+        for row in (first_row + rows[is_exact[cells[rows] % len(starts)]]).tolist():
+            line_number = file.rows.slice(row, 1).collect()["#line"].item()
+            problem = "another row has a different reading for this meter and interval; keep one channel"
+            raise InputError(f"{path}, line {line_number}: {problem} with `select` in the --format file")
+    net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
+    for export_kwh in exports:
+        np.add(net_kwh, export_kwh, net_kwh, where=~np.isnan(export_kwh))
+    return screen_readings(MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh))

@@ -15,7 +15,7 @@ class MeterFormat(FileFormat, frozen=True):
     """Wh, kWh or MWh per interval, or the mean power in W, kW or MW, if the file does not state it."""
 
 
-def create_energy_units(interval_hours: float) -> Units:
+def create_units(interval_hours: float) -> Units:
     """A reading is an energy, or the interval's mean power. Energy that is sent to the grid is negative."""
     return (
         {word: ("energy", factor) for word, factor in KWH_PER_UNIT.items()}
@@ -25,7 +25,7 @@ def create_energy_units(interval_hours: float) -> Units:
     )
 
 
-_UNIT_SUFFIX = create_suffix_pattern(create_energy_units(1))
+_UNIT_SUFFIX = create_suffix_pattern(create_units(1))
 METER_SCHEMA = Schema(
     TIME_PATTERNS
     | {
@@ -38,27 +38,24 @@ METER_SCHEMA = Schema(
     (("start", "end"), ("energy",)),
     "the --format file",
 )
-_GREEN_BUTTON = MeterFormat(ignored_columns=("COST", "NOTES"), is_day_first=False)
-_SMART_METER_TEXAS = MeterFormat(
-    {"meter": "ESIID", "date": "USAGE_DATE", "start": "USAGE_START_TIME", "end": "USAGE_END_TIME"},
-    ignored_columns=("REVISION_DATE", "ESTIMATED_ACTUAL"),
-    is_day_first=False,
-)
-_ESB_NETWORKS = MeterFormat(
-    {"meter": "MPRN", "end": "Read Date and End Time", "energy": "Read Value", "unit": "Read Type"},
-    ignored_columns=("Meter Serial Number",),
-    is_day_first=True,
-)
-_UK_POWER_NETWORKS = MeterFormat(
-    {"meter": "LCLid", "end": "DateTime", "energy": "KWH/hh (per half hour)"},
-    ignored_columns=("stdorToU", "Acorn", "Acorn_grouped"),
-    time_zone="UTC",
-)
 _FORMATS_BY_PATTERN = {
-    "start_time.*electric_usage": _GREEN_BUTTON,
-    "usage_start_time": _SMART_METER_TEXAS,
-    "read_date_and_end_time": _ESB_NETWORKS,
-    "kwh_hh_per_half_hour": _UK_POWER_NETWORKS,
+    # Green Button, Smart Meter Texas, ESB Networks and UK Power Networks.
+    "start_time.*electric_usage": MeterFormat(ignored_columns=("COST", "NOTES"), is_day_first=False),
+    "usage_start_time": MeterFormat(
+        {"meter": "ESIID", "date": "USAGE_DATE", "start": "USAGE_START_TIME", "end": "USAGE_END_TIME"},
+        ignored_columns=("REVISION_DATE", "ESTIMATED_ACTUAL"),
+        is_day_first=False,
+    ),
+    "read_date_and_end_time": MeterFormat(
+        {"meter": "MPRN", "end": "Read Date and End Time", "energy": "Read Value", "unit": "Read Type"},
+        ignored_columns=("Meter Serial Number",),
+        is_day_first=True,
+    ),
+    "kwh_hh_per_half_hour": MeterFormat(
+        {"meter": "LCLid", "end": "DateTime", "energy": "KWH/hh (per half hour)"},
+        ignored_columns=("stdorToU", "Acorn", "Acorn_grouped"),
+        time_zone="UTC",
+    ),
 }
 
 

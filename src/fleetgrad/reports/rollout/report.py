@@ -8,7 +8,7 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import CalendarConfig
-from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
+from fleetgrad.config.intervals import DAY_SECONDS
 from fleetgrad.envs.buildings.calendar import Calendar, resample_calendar
 from fleetgrad.reports.rollout.arms import Experiment
 from fleetgrad.reports.rollout.completeness import (
@@ -18,6 +18,7 @@ from fleetgrad.reports.rollout.completeness import (
     select_intervals,
 )
 from fleetgrad.reports.rollout.estimates import estimate_arm_means, subtract_estimates, widen_estimate
+from fleetgrad.reports.rollout.power import MeterPower
 from fleetgrad.reports.rollout.randomization import compute_permutation_margins
 from fleetgrad.reports.rollout.readings import MeterReadings
 from fleetgrad.reports.statistics import Estimate
@@ -69,29 +70,6 @@ def _get_hours_of_day(starts: FloatArray, time_zone: tzinfo) -> IntArray:
     return np.array([datetime.fromtimestamp(seconds, time_zone).hour for seconds in starts.tolist()], np.intp)
 
 
-def _compute_baseline_profiles(power: FloatArray, hours: IntArray) -> FloatArray:
-    """Return each meter's mean by hour of day, less the mean of all meters. It is 0 without readings."""
-    is_present, selectors = ~np.isnan(power), (hours[:, None] == _HOURS).astype(np.float32)
-    counts = is_present.astype(np.float32) @ selectors
-    profiles = np.where(is_present, power, 0) @ selectors / np.maximum(counts, 1)
-    means = profiles.sum(axis=0, dtype=np.float64) / np.maximum((counts > 0).sum(axis=0), 1)
-    return np.where(counts > 0, profiles - means, 0).astype(np.float32)
-
-
-def _compute_weighted_sums(power: FloatArray, weights: FloatArray) -> FloatArray:
-    """Return `power @ weights` for one arm, or NaN where a meter has none of a column's readings.
-
-    A missing reading is as far from the arm's mean as the meter's other readings of the same column.
-    """
-    is_present, magnitudes = ~np.isnan(power), np.abs(weights)
-    means = np.mean(power, axis=0, dtype=np.float64, where=is_present).astype(np.float32)
-    coverages = is_present.astype(np.float32) @ magnitudes / np.maximum(magnitudes.sum(axis=0), 1e-30)
-    coverages[:, ~magnitudes.any(axis=0)] = 1
-    deviations = np.where(is_present, power - means, 0) @ weights
-    sums: FloatArray = means @ weights + deviations / np.where(coverages > 0, coverages, np.nan)
-    return sums
-
-
 def _create_metric_weights(
     prices: FloatArray | None, is_event: BoolArray | None, count: int
 ) -> dict[str, FloatArray]:
@@ -105,20 +83,22 @@ def _create_metric_weights(
 
 
 def _estimate_effects(
-    meters: CompleteMeters, power: FloatArray, profiles: FloatArray, hours: IntArray, weights: FloatArray
+    meters: CompleteMeters, power: MeterPower, profiles: FloatArray, hours: IntArray, weights: FloatArray
 ) -> list[tuple[Effect, BoolArray]]:
     """Return the effect, and which meters measure it, for each column of `weights` and then for the peak."""
     arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
-    is_peak = np.arange(len(hours)) == np.nanmean(power, axis=0).argmax()
+    arm_powers = [power.select_meters(is_member) for is_member, _ in arms]
+    totals = [arm_power.sum_intervals() for arm_power in arm_powers]
+    is_peak = np.arange(len(hours)) == np.divide(*np.sum(totals, axis=0)).argmax()
     weights = np.column_stack([weights, is_peak])
     covariates = profiles @ ((hours == _HOURS[:, None]).astype(np.float32) @ weights)
     outcomes, estimates = np.empty_like(covariates), []
-    for is_member, probabilities in arms:
-        arm_power, meter_weights = power[is_member], 1 / probabilities[is_member]
-        outcomes[is_member] = _compute_weighted_sums(arm_power, weights)
+    for (is_member, probabilities), arm_power, arm_totals in zip(arms, arm_powers, totals, strict=True):
+        meter_weights = 1 / probabilities[is_member]
+        outcomes[is_member] = arm_power.compute_weighted_sums(weights, np.divide(*arm_totals))
         sums = estimate_arm_means(outcomes[is_member, :-1], covariates[is_member, :-1], meter_weights)
-        intervals = estimate_arm_means(arm_power, profiles[is_member].take(hours, axis=1), meter_weights)
-        estimates.append([*sums.estimate_columns(), intervals.estimate_maximum()])
+        peak = arm_power.estimate_peak(profiles[is_member], hours, meter_weights)
+        estimates.append([*sums.estimate_columns(), peak])
     all_margins = compute_permutation_margins(outcomes, covariates, meters.is_acting, meters.fractions)
     acting_share, effects = meters.is_acting.mean(), []
     for acting, control, margins, column in zip(*estimates, all_margins.T, outcomes.T, strict=True):
@@ -140,11 +120,11 @@ def compare_arms(
 ) -> RolloutReport:
     """`prices` per kWh and `is_event` have one value for each of `intervals`."""
     meters, seconds = CompleteMeters(readings, experiment, intervals), readings.interval_seconds
-    power = readings.energy_kwh[meters.indexes] * (HOUR_SECONDS / seconds)
     hours = _get_hours_of_day(readings.starts, time_zone)
     baseline_count = np.count_nonzero(readings.starts + seconds <= experiment.baseline_end)
-    profiles = _compute_baseline_profiles(power[:, :baseline_count], hours[:baseline_count])
-    power, hours = power.take(intervals, axis=1), hours[intervals]
+    baseline = MeterPower(readings, meters.indexes, np.arange(baseline_count))
+    profiles = baseline.compute_profiles(hours[:baseline_count])
+    power, hours = MeterPower(readings, meters.indexes, intervals), hours[intervals]
     metric_weights = _create_metric_weights(prices, is_event, len(intervals))
     hour_weights = {str(hour): (hours == hour) / np.count_nonzero(hours == hour) for hour in np.unique(hours)}
     columns = metric_weights | hour_weights

@@ -1,0 +1,99 @@
+"""The passes over all readings. Each runs in threads, on blocks that fit a processor's cache."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.config.intervals import HOUR_SECONDS
+from fleetgrad.reports.rollout.estimates import ArmMeans, estimate_arm_means
+from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.rollout.workers import map_in_threads
+from fleetgrad.reports.statistics import Estimate
+
+BLOCK_READING_COUNT = 2**18
+_PEAK_CANDIDATE_STANDARD_ERRORS = 4
+
+
+@dataclass(frozen=True)
+class MeterPower:
+    """The mean power in kW of some meters, in some ascending intervals."""
+
+    readings: MeterReadings
+    meters: IntArray
+    intervals: IntArray
+
+    def select_meters(self, is_selected: BoolArray) -> "MeterPower":
+        return replace(self, meters=self.meters[is_selected])
+
+    def _compute_block(self, meters: IntArray, intervals: IntArray) -> FloatArray:
+        first, last = intervals[[0, -1]] if len(intervals) else (0, -1)
+        energies = self.readings.energy_kwh[meters, first : last + 1]
+        if last - first >= len(intervals):
+            energies = energies.take(intervals - first, axis=1)
+        power: FloatArray = energies * (HOUR_SECONDS / self.readings.interval_seconds)
+        return power
+
+    def _split_indexes(self, indexes: IntArray) -> list[IntArray]:
+        count = 1 + len(self.meters) * len(self.intervals) // BLOCK_READING_COUNT
+        return np.array_split(indexes, min(count, len(indexes)))
+
+    def _map_meter_blocks(self, function: Callable[[FloatArray, FloatArray], FloatArray]) -> list[FloatArray]:
+        """`function` gets the power with 0 for a missing reading, and 1 for each reading that is present."""
+
+        def process_block(meters: IntArray) -> FloatArray:
+            power = self._compute_block(meters, self.intervals)
+            power[is_missing := np.isnan(power)] = 0
+            return function(power, (~is_missing).astype(np.float32))
+
+        return map_in_threads(process_block, self._split_indexes(self.meters))
+
+    def sum_intervals(self) -> FloatArray:
+        """Return each interval's total power and reading count, with shape (2, intervals)."""
+        blocks = self._map_meter_blocks(lambda *arrays: np.array([array.sum(axis=0) for array in arrays]))
+        totals: FloatArray = np.sum(blocks, axis=0, dtype=np.float64)
+        return totals
+
+    def compute_profiles(self, hours: IntArray) -> FloatArray:
+        """Return each meter's mean by hour of day, less the mean of all meters. It is 0 without readings."""
+        selectors = (hours[:, None] == np.arange(24)).astype(np.float32)
+        blocks = self._map_meter_blocks(lambda *arrays: np.array([array @ selectors for array in arrays]))
+        sums, counts = np.concatenate(blocks, axis=1)
+        profiles = sums / np.maximum(counts, 1)
+        means = profiles.sum(axis=0, dtype=np.float64) / np.maximum((counts > 0).sum(axis=0), 1)
+        return np.where(counts > 0, profiles - means, 0).astype(np.float32)
+
+    def compute_weighted_sums(self, weights: FloatArray, interval_means: FloatArray) -> FloatArray:
+        """Return `power @ weights`, or NaN where a meter has none of a column's readings.
+
+        A missing reading is as far from the interval's mean as the meter's other readings of the same column.
+        """
+        means, magnitudes = interval_means.astype(np.float32), np.abs(weights)
+        total_magnitudes, mean_sums = magnitudes.sum(axis=0), means @ weights
+
+        def sum_block(power: FloatArray, presence: FloatArray) -> FloatArray:
+            coverages = presence @ magnitudes / np.maximum(total_magnitudes, 1e-30)
+            coverages[:, total_magnitudes == 0] = 1
+            deviations = ((power - means) * presence) @ weights
+            sums: FloatArray = mean_sums + deviations / np.where(coverages > 0, coverages, np.nan)
+            return sums
+
+        return np.concatenate(self._map_meter_blocks(sum_block))
+
+    def estimate_peak(self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray) -> Estimate:
+        """Estimate the highest interval's mean. Each is regressed on the meters' `profiles` in its hour."""
+        hourly_profiles = np.ascontiguousarray(profiles.T)
+
+        def estimate_intervals(indexes: IntArray) -> ArmMeans:
+            power = np.asfortranarray(self._compute_block(self.meters, self.intervals[indexes]))
+            return estimate_arm_means(power, hourly_profiles[hours[indexes]].T, meter_weights)
+
+        def compute_values_and_errors(indexes: IntArray) -> FloatArray:
+            means = estimate_intervals(indexes)
+            return np.array([means.values, means.compute_standard_errors()])
+
+        blocks = self._split_indexes(np.arange(len(self.intervals)))
+        values, errors = np.hstack(map_in_threads(compute_values_and_errors, blocks))
+        is_candidate = values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= values.max()
+        return estimate_intervals(np.flatnonzero(is_candidate)).estimate_maximum()
