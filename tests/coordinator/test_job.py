@@ -14,7 +14,12 @@ from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.job import Job, read_job
-from fleetgrad.coordinator.job_inputs import EnvironmentMismatchError, capture_job_update, load_job
+from fleetgrad.coordinator.job_inputs import (
+    EnvironmentMismatchError,
+    capture_job_update,
+    check_added_events,
+    load_job,
+)
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry, get_pause_reason
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.envs.buildings.calendar import Calendar
@@ -129,13 +134,17 @@ def test_audit_lists_only_the_settings_that_were_configured():
     assert list_audit(archive)[0].details == "max_version_lag=40"
 
 
-def test_update_names_an_event_after_the_last_day(tmp_path, caplog):
-    job = create_file_job(tmp_path / "inputs")
-    archive = create_archive(job)
-    with (tmp_path / "inputs" / "events.csv").open("a") as file:
-        file.write("2026-07-12 16:00,2026-07-12 19:00\n")
-    update_job(archive, job)
-    assert "1 events after last_day=2026-07-11, such as start='2026-07-12 16:00'" in caplog.text
+def test_update_may_keep_but_not_add_an_event_after_the_last_day(tmp_path):
+    config, jobs = create_file_job(tmp_path / "inputs"), []
+    for day in (12, 13):
+        with (tmp_path / "inputs" / "events.csv").open("a") as file:
+            file.write(f"2026-07-{day} 16:00,2026-07-{day} 19:00\n")
+        jobs.append(read_job(create_archive(config)))
+    check_added_events(jobs[0], current=jobs[1])
+    with pytest.raises(InputError, match="1 events, from start=2026-07-13 16:00, are after last_day"):
+        check_added_events(jobs[1], current=jobs[0])
+    with pytest.raises(InputError, match="2 events, from start=2026-07-12 16:00"):
+        check_added_events(jobs[1], current=Job(config, None))
 
 
 def test_cold_weather_is_refused_only_if_it_is_new_to_a_policy_that_only_cools(monkeypatch):

@@ -87,7 +87,7 @@ def update_job(
     as_json: JsonOption = False,
 ) -> None:
     """Commit a scenario's tariff, events, weather, reward, exploration and learning settings."""
-    from fleetgrad.coordinator.job_inputs import capture_job_update  # imports SciPy
+    from fleetgrad.coordinator.job_inputs import capture_job_update, check_added_events  # imports SciPy
 
     config, client = load_scenario(scenario_path, overrides or ()).job, AdminClient(directory)
     status = client.get_status()
@@ -96,6 +96,7 @@ def update_job(
     job = Job(captured.config, captured.inputs)
     changes = list_job_changes(current, job)
     check_job_changes(changes)
+    check_added_events(job, current)
     version, entry_index = status.version, None
     if (changes or current.inputs is None) and not is_dry_run:
         result = client.update_job(job, status.job_index, reason)

@@ -3,6 +3,7 @@
 import dataclasses
 import hashlib
 import logging
+from datetime import datetime
 from typing import NamedTuple
 
 import msgspec
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from fleetgrad.config.environment import BUILDINGS, EnvironmentConfig
 from fleetgrad.config.fedpg_br import check_cluster_algorithm
+from fleetgrad.config.intervals import load_time_zone
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.job import (
     Job,
@@ -193,6 +195,22 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
     # The default is the provisioned value, since a task's own default can change with its code.
     spec = dataclasses.replace(spec, action_std=config.policy.action_std or spec.action_std)
     return _capture_inputs(config, calendar, task, BlockBasis(spec, basis.initial_parameters))
+
+
+def check_added_events(job: Job, current: Job) -> None:
+    """Refuse an update that adds an event after `last_day`, where it would have no effect."""
+    config, calendar = job.config.environment.calendar, job.inputs and _load_calendar(job.inputs)
+    if not config or not calendar or calendar.late_event_starts is None:
+        return
+    starts, committed = calendar.late_event_starts, current.inputs and _load_calendar(current.inputs)
+    if committed and committed.late_event_starts is not None:
+        starts = np.setdiff1d(starts, committed.late_event_starts)
+    if len(starts):
+        start = datetime.fromtimestamp(starts.min(), load_time_zone(config.time_zone))
+        raise InputError(
+            f"{config.events_file}: {len(starts)} events, from start={start:%Y-%m-%d %H:%M}, are after "
+            f"last_day={config.last_day} and would have no effect; extend the calendar, or delete their rows"
+        )
 
 
 def load_basis(inputs: JobInputs, spec: PolicySpec) -> BlockBasis:

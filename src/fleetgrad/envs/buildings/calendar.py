@@ -34,11 +34,14 @@ class Calendar:
     price_changes: FloatArray | None = None
     """What the hourly prices omit, from `StepFunction.extract_changes`. Releases before 0.6.0 stored none."""
     event_changes: FloatArray | None = None
+    late_event_starts: FloatArray | None = None
+    """The Unix times of the events after `last_day`, which training does not use."""
 
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return every value as a named contiguous array, which `safetensors.numpy.save` accepts."""
         arrays: dict[str, Any] = {"day_count": np.array([self.day_count], np.int64), "prices": self.prices}
         arrays |= {"price_changes": self.price_changes, "event_changes": self.event_changes}
+        arrays["late_event_starts"] = self.late_event_starts
         for group in (self.weather, self.events):
             arrays |= group._asdict() if group else {}
         return {name: np.ascontiguousarray(values) for name, values in arrays.items() if values is not None}
@@ -53,6 +56,7 @@ class Calendar:
             Events(*(arrays[name] for name in Events._fields)) if "is_active" in arrays else None,
             arrays.get("price_changes"),
             arrays.get("event_changes"),
+            arrays.get("late_event_starts"),
         )
 
     @property
@@ -115,11 +119,13 @@ def read_calendar(config: CalendarConfig) -> Calendar:
     hour_starts = compute_hour_starts(config)
     weather = read_weather(Path(config.weather_file), hour_starts) if config.weather_file else None
     prices = read_prices(config, hour_starts) if config.tariff_file else None
-    events, event_steps = read_events(config, hour_starts) if config.events_file else (None, None)
+    events, event_steps, late_starts = read_events(config, hour_starts) if config.events_file else (None,) * 3
     return Calendar(
         hour_starts.shape[1],
         weather,
         prices.compute_means(hour_starts, HOUR_SECONDS) if prices else None,
         events,
-        *(steps.extract_changes(hour_starts) if steps else None for steps in (prices, event_steps)),
+        prices.extract_changes(hour_starts) if prices else None,
+        event_steps.extract_changes(hour_starts) if event_steps else None,
+        late_starts,
     )

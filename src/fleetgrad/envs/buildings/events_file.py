@@ -1,6 +1,5 @@
 """Reading demand-response events."""
 
-import logging
 import re
 from pathlib import Path
 
@@ -27,25 +26,20 @@ _SCHEMA = Schema(
 _CANCELLED_PATTERN = re.compile("cancell?ed|withdrawn", re.IGNORECASE)
 _ACTIVE_PATTERN = re.compile("|active|called|completed?|confirmed|dispatched|scheduled", re.IGNORECASE)
 
-logger = logging.getLogger(__name__)
-
 
 def _drop_cancelled_events(table: Table, column: str) -> Table:
     statuses = table.columns[column]
     table = table.select_rows(i for i, text in enumerate(statuses) if not _CANCELLED_PATTERN.fullmatch(text))
     for index, text in enumerate(table.columns[column]):
         if not _ACTIVE_PATTERN.fullmatch(text):
-            problem = (
-                f"expected active, completed, scheduled or cancelled, or `select` in {_SCHEMA.format_key}"
-            )
+            problem = "expected active, completed, scheduled or cancelled, or `select` in events_format"
             raise table.create_error(index, column, problem)
     return table
 
 
-def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events, StepFunction]:
-    """Return the hours that an event overlaps, and a function of Unix time that is 1 during events."""
-    file_format = config.events_format
-    table, roles = _SCHEMA.read_rows(Path(config.events_file), file_format)
+def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events, StepFunction, FloatArray]:
+    """Return (the hours that events overlap, 1 during events by Unix time, the starts after last_day)."""
+    table, roles = _SCHEMA.read_rows(Path(config.events_file), file_format := config.events_format)
     row_count = len(table.line_numbers)
     if "status" in roles and roles["status"] not in map(normalize_name, file_format.select):
         table = _drop_cancelled_events(table, roles["status"])
@@ -53,18 +47,11 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events
     intervals = times.parse_intervals()
     starts, ends = intervals.starts, intervals.ends
     assert ends is not None
-    is_used = (starts < hour_starts.max() + HOUR_SECONDS) & (ends > hour_starts.min())
+    is_late = starts >= hour_starts.max() + HOUR_SECONDS
+    is_used = ~is_late & (ends > hour_starts.min())
     times.require_exact_starts(intervals, is_used)
     if 0 < row_count == len(starts) and not is_used.any():
         raise InputError(f"{table.path}: none of its {row_count} events lies between first_day and last_day")
-    if len(late_indexes := np.flatnonzero(starts >= hour_starts.max() + HOUR_SECONDS)):
-        logger.warning(
-            "%s: training ignores the %d events after last_day=%s, such as start=%r",
-            table.path,
-            len(late_indexes),
-            config.last_day,
-            table.columns[roles["start"]][int(late_indexes[0])],
-        )
     announcements = np.full(len(starts), -np.inf)  # an event without one is known at midnight
     if "announced" in roles:
         rows = [index for index, text in enumerate(table.columns[roles["announced"]]) if text]
@@ -85,4 +72,4 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events
     announcement_hour = np.minimum(announcement_hour, np.where(is_active, HOURS, HOUR_COUNT).min(axis=0))
     edges = np.unique(np.maximum([-np.inf, *starts[is_used], *ends[is_used]], hour_starts.min()))
     started, ended = (np.searchsorted(np.sort(times[is_used]), edges, "right") for times in (starts, ends))
-    return Events(is_active, announcement_hour), StepFunction(edges, 1.0 * (started > ended))
+    return Events(is_active, announcement_hour), StepFunction(edges, 1.0 * (started > ended)), starts[is_late]
