@@ -60,7 +60,8 @@ def test_step_of_the_setpoint_starts_the_resistance_heater_and_a_limited_recover
     nameplate, model = problem.buildings.nameplate, problem.model
     state = problem.run_schedule(np.full((24, 1), 0.4))[3].state
     has_reserve = -model.compute_steady_cooling(state[0])[4] < 0.7 * model.heater.heat_pump_limit[4]
-    rows = nameplate.has_staged_backup & has_reserve & problem.days.is_heating & (model.home.droop > 1.1)
+    has_stated_droop = model.home.droop > 0.6 * nameplate.backup_droop + model.home.heating_offset
+    rows = nameplate.has_staged_backup & has_reserve & problem.days.is_heating & has_stated_droop
     cooling_setpoints, limited_setpoints = problem.choose_setpoints(state, np.array([-0.2]))
     stepped, limited = (
         model.run_hour(4, state, cooling_setpoints + 9, setpoints)[1][2][rows]

@@ -120,7 +120,6 @@ class PlantProblem(HomeProblem):
 
     model: Plant
     buildings: Homes
-    _cycling_margin = 0.0
 
     def __init__(
         self, homes: Homes, days: Days, initial_state: FloatArray, reward: RewardWeights, episode_keys: Keys

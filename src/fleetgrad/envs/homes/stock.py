@@ -17,27 +17,29 @@ from fleetgrad.estimation.building_model.population import (
 from fleetgrad.estimation.hashing import Keys, draw_uniform
 
 _HOME_RANGES: Ranges = {
-    "interior_capacitance": (6, 45),
-    "envelope_capacitance": (20, 160),
-    "envelope_conductance": (0.3, 3),
-    "ventilation_conductance": (0.3, 2),
-    "solar_aperture": (0.006, 0.05),
+    "interior_capacitance": (6, 25),
+    "envelope_capacitance": (18, 110),
+    "coupling_conductance": (6, 28),
+    "envelope_conductance": (0.4, 2.2),
+    "ventilation_conductance": (0.3, 1.5),
+    "solar_aperture": (0.01, 0.045),
     "occupied_gain": (2, 12),
-    "sizing_factor": (0.85, 1.7),
-    "heating_capacity_ratio": (0.75, 1.25),
-    "preferred_temperature": (20, 25),  # °C
+    "sizing_factor": (1.05, 1.8),
+    "preferred_temperature": (20.5, 24.5),  # °C
     "backup_temperature_difference": (20, 45),  # K that the second stage can maintain alone
-    "heat_pump_probability": (0.4, 0.8),
+    "heat_pump_probability": (0.6, 0.9),  # of a home without a furnace
     "furnace_probability": (0.2, 0.4),
     "resistance_probability": (0.8, 0.9),  # of a home without a furnace
     "cooling_probability": (0.7, 0.9),  # of a home that heats without a heat pump
     "fuel_price": (0.02, 0.14),  # currency units per kWh of heat
-    "backup_droop": (0.6, 2.0),  # K
+    "backup_droop": (0.8, 2.0),  # K
     "lockout_temperature": (-15, 4),  # °C outdoors, of a heat pump beside a furnace
     "thermostat_offset": (-0.4, 0.4),  # K between the mean temperature and the setpoint
-    "temperature_swing": (0.3, 0.9),  # K to either side of the mean
+    "temperature_swing": (0.35, 1.05),  # K to either side of the mean
     "output_ratio": (0.75, 1.1),  # a compressor's delivered over its rated output
     "ground_conductance": (0, 0.5),  # W/K per m² of floor
+    "droop_share": (0.35, 0.9),  # the mean K below the setpoint while the second stage cycles, over the droop
+    "dual_fuel_probability": (0.1, 0.4),  # of a heat pump in a home with a furnace
 }
 _MIN_ONLY_STAGE_DIFFERENCE = 40.0  # K that a heater without a heat pump can maintain
 _EQUIPMENT_STREAM = 15
@@ -47,11 +49,12 @@ class HomeStock(BuildingStock):
     extra_ranges = _HOME_RANGES
 
     def _equip_buildings(self, nameplate: Nameplate, values: dict[str, FloatArray], keys: Keys) -> Nameplate:
-        names = ("heat_pump", "furnace", "resistance", "cooling")
+        names = ("heat_pump", "furnace", "resistance", "cooling", "dual_fuel")
         *chances, droop_chances = (draw_uniform(keys, len(names) + 1, _EQUIPMENT_STREAM) + 1) / 2
-        has_heat_pump, has_furnace, has_resistance, has_cooling = (
+        has_heat_pump, has_furnace, has_resistance, has_cooling, is_dual_fuel = (
             chance < values[f"{name}_probability"] for name, chance in zip(names, chances, strict=True)
         )
+        has_heat_pump = np.where(has_furnace, is_dual_fuel, has_heat_pump)
         has_cooling |= has_heat_pump | ~(has_furnace | has_resistance)
         assert nameplate.heating_capacity is not None and nameplate.backup_capacity is not None
         min_capacity = _MIN_ONLY_STAGE_DIFFERENCE * nameplate.estimated_heat_loss * ~has_heat_pump
@@ -74,7 +77,7 @@ class HomeStock(BuildingStock):
         nameplate, zeros = buildings.nameplate, np.zeros(len(member_keys))
         assert nameplate.heating_capacity is not None
         home = HomeParameters(
-            droop=values["backup_droop"] * (nameplate.heating_capacity > 0),
+            droop=values["backup_droop"] * values["droop_share"] * (nameplate.heating_capacity > 0),
             cooling_output=values["output_ratio"],
             heating_output=others["output_ratio"],
             ground_conductance=values["ground_conductance"] * nameplate.floor_area / 1000,

@@ -16,6 +16,8 @@ from fleetgrad.estimation.hashing import Keys
 
 
 class HomeTask(BuildingTask):
+    action_std = 0.025
+    """Exploration noise of 0.125 K. Each step of a heating setpoint is a step of power, which is charged."""
     _type_names = tuple(EQUIPMENT_TYPES)
     _heating_schema = HOME_OBSERVATION_SCHEMA
 

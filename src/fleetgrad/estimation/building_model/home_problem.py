@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.estimation.building_model.days import Days
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days
 from fleetgrad.estimation.building_model.home_thermal import HomeModel, create_model
 from fleetgrad.estimation.building_model.population import BuildingParameters, Nameplate
 from fleetgrad.estimation.building_model.problem import (
@@ -22,6 +22,20 @@ from fleetgrad.estimation.building_model.thermal import ThermalModel
 
 _RECOVERY_DROOP_SHARE = 0.6
 _MIN_RECOVERY_RATE = 0.3  # K per hour
+_HEATING_PEAK_RATIO = 0.9
+"""Of a thermostat's peak. It is below 1 because a quadratic charge does not deter a small excess."""
+_TOLERATED_EXCESS = 1.5  # K beyond the comfort band, at which occupants begin to override
+_OVERRIDE_RATE = 0.02  # per occupied hour and K² beyond that
+_MORNING_EVENT_SHARE, _COLD_NIGHT_RANGE = 0.15, (-6.0, 2.0)
+"""The share of midnight's stored heat that replaces event load falls to 0 across these °C outdoors."""
+_MORNING_LOAD_RATIO = 1.25  # over the heat demand at midnight
+
+
+def compute_max_ramp_setpoints(nameplate: Nameplate) -> FloatArray:
+    """Return the setpoints at which a resistance heater holds the room at the comfort band's edge."""
+    assert nameplate.backup_droop is not None
+    offsets: FloatArray = np.maximum(COMFORT_HALF_WIDTH - nameplate.backup_droop, 0)
+    return nameplate.preferred_temperature - offsets
 
 
 def limit_recovery(
@@ -34,7 +48,7 @@ def limit_recovery(
     """Return heating `setpoints` that rise slowly enough for the heat pump, without its resistance heater.
 
     A setpoint stays within the droop of the indoor temperature, or else rises at `_MIN_RECOVERY_RATE` up to
-    `max_ramp_setpoints`. For a policy, that is the comfort band's edge, so only the heat pump pre-heats.
+    `max_ramp_setpoints`. With those of `compute_max_ramp_setpoints`, only the heat pump pre-heats.
     """
     assert nameplate.backup_droop is not None
     ramp = np.maximum(
@@ -48,8 +62,6 @@ class HomeProblem(ControlProblem):
     """The last row of the state is the heating setpoint of the hour before."""
 
     model: HomeModel
-    _cycling_margin = 0.04
-    """A back-up that cycles exceeds its modelled hourly power by about this share of its capacity."""
 
     def __init__(
         self, buildings: BuildingParameters, days: Days, initial_state: FloatArray, reward: RewardWeights
@@ -58,7 +70,8 @@ class HomeProblem(ControlProblem):
         assert nameplate.fuel_price is not None and nameplate.furnace_capacity is not None
         assert days.is_heating is not None
         self._is_heating, has_furnace = days.is_heating, nameplate.furnace_capacity > 0
-        self._max_ramp_setpoints = lower_edge = nameplate.preferred_temperature - COMFORT_HALF_WIDTH
+        self._max_ramp_setpoints = compute_max_ramp_setpoints(nameplate)
+        lower_edge = nameplate.preferred_temperature - COMFORT_HALF_WIDTH
         super().__init__(buildings, days, np.vstack([initial_state, lower_edge]), reward)
         self._fuel_prices = nameplate.fuel_price * has_furnace
         self._can_cool, self._can_heat = nameplate.cooling_capacity > 0, self.model.heater.total_limit[0] > 0
@@ -70,12 +83,43 @@ class HomeProblem(ControlProblem):
     def _create_model(self) -> ThermalModel:
         return create_model(self.buildings, self.days)
 
+    def _select_restoring_rates(self, efficiency: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """A heated home cannot wait for the cheapest hour: it replaces missing heat right after midnight."""
+        midnight_rates = self.days.prices[0], efficiency[-1]
+        rates = np.where(self._is_heating, midnight_rates, super()._select_restoring_rates(efficiency))
+        return rates[0], rates[1]
+
     @cached_property
-    def peak_charge(self) -> tuple[FloatArray, FloatArray]:
-        (thresholds, prices), nameplate = super().peak_charge, self.buildings.nameplate
-        assert nameplate.backup_capacity is not None
-        margins = self._cycling_margin * nameplate.backup_capacity * nameplate.has_staged_backup
-        return thresholds - margins * self._is_heating, prices
+    def terminal_prices(self) -> FloatArray:
+        """Before a cold night, stored heat also lowers the next morning's event and peak charges."""
+        shares = np.interp(self.days.weather.temperature[-1], _COLD_NIGHT_RANGE, (_MORNING_EVENT_SHARE, 0))
+        morning_cooling = np.minimum(_MORNING_LOAD_RATIO * self._thermostat_cooling[-1], -1e-9)
+        slopes = self.model.compute_power_slopes(morning_cooling, HOUR_COUNT - 1) * self._is_heating
+        premiums: FloatArray = self.reward.event_charge * shares * slopes * self.model.capacitances
+        return super().terminal_prices + premiums
+
+    def _estimate_thermostat_peaks(self) -> FloatArray:
+        """Simulate the heating. The steady state overstates it, because the droop delays the second stage."""
+        edge, peaks = self.buildings.nameplate.preferred_temperature - COMFORT_HALF_WIDTH, np.zeros(1)
+        state = self.initial_state.copy()
+        state[: len(self.model.capacitances)] += (edge - state[0]) * self._is_heating
+        for hour in range(HOUR_COUNT):
+            state, outputs = self.model.run_hour(hour, state, edge + np.inf, edge)
+            peaks = np.maximum(peaks, self.model.compute_stage_power(hour, *outputs))
+        return np.maximum(
+            _HEATING_PEAK_RATIO * peaks, super()._estimate_thermostat_peaks() * ~self._is_heating
+        )
+
+    @cached_property
+    def _override_prices(self) -> FloatArray:
+        """The expected cost of overrides per K² beyond `_TOLERATED_EXCESS`. Each is an hour at full power."""
+        (thresholds, peak_prices), model = self.peak_charge, self.model
+        power = model.compute_power(
+            np.where(self._is_heating, -model.heater.total_limit, model.cooling_limit)
+        )
+        costs = self.power_prices * power + peak_prices * np.maximum(power - thresholds, 0) ** 2
+        prices: FloatArray = _OVERRIDE_RATE * self.occupied_hours * costs
+        return prices
 
     def choose_setpoints(self, state: FloatArray, actions: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the controller's (cooling, heating) setpoints."""
@@ -107,7 +151,9 @@ class HomeProblem(ControlProblem):
             (high**2 * high - low**2 * low) / (6 * self.model.home.swing),
         )
         next_state = np.concatenate([temperatures, setpoints[1][None]])
-        return self._price_stages(hour, next_state, outputs, violations, discomfort)
+        transition = self._price_stages(hour, next_state, outputs, violations, discomfort)
+        override_costs = self._override_prices[hour] * np.maximum(high - _TOLERATED_EXCESS, 0) ** 2
+        return transition._replace(reward=transition.reward - override_costs)
 
     def _price_stages(
         self,
@@ -144,6 +190,9 @@ class HomeProblem(ControlProblem):
         power_gradients = self._backpropagate_reward(
             hour, transition, (high - low) / (2 * self.model.home.swing), reward_gradients, carried_gradients
         )
+        preferred = self.buildings.nameplate.preferred_temperature
+        override_slopes = 2 * self._override_prices[hour] * np.maximum(high - _TOLERATED_EXCESS, 0)
+        gradients[0] -= reward_gradients * override_slopes * np.sign(transition.state[0] - preferred)
         # Each stage's gradient is per K by which its output moves the indoor temperature.
         response = model.cooling_response[0]
         heat_gradients = response * gradients[0] + model.cooling_response[1] * gradients[1]
@@ -164,7 +213,6 @@ class HomeProblem(ControlProblem):
 
         gradients[0] += cooler_gradients - pump_gradients - second_gradients + start_gradients
         np.add(model.transition[0] * gradients[0], model.transition[1] * gradients[1], out=gradients)
-        preferred = self.buildings.nameplate.preferred_temperature
         is_limited = heating_setpoints != compute_setpoints(preferred, self._is_heating, actions)[1]
         is_ramp = is_limited & (
             (heating_setpoints == state[-1] + _MIN_RECOVERY_RATE) | (heating_setpoints == state[-1])

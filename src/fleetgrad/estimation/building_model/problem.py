@@ -97,11 +97,9 @@ class ControlProblem:
         if days.is_heating is not None:  # that of one more kWh of heat, which may come from the back-up
             heating_slopes = model.compute_power_slopes(np.minimum(self._thermostat_cooling, -1e-9))
             efficiency = np.where(days.is_heating, -1 / heating_slopes, efficiency)
-        # Heat that the next day must remove or replace is charged at the day's cheapest rate of doing so.
-        # Without this a policy could spend the initial state for free; at a higher rate, storing would earn.
-        cheapest_hours = (days.prices / efficiency).argmin(axis=0), np.arange(efficiency.shape[1])
-        self.stored_heat_efficiency = days.load_signs * efficiency[cheapest_hours]
-        self.stored_heat_price = np.maximum(days.prices[cheapest_hours], 0) / self.stored_heat_efficiency
+        prices, efficiency = self._select_restoring_rates(efficiency)
+        self.stored_heat_efficiency = days.load_signs * efficiency
+        self.stored_heat_price = np.maximum(prices, 0) / self.stored_heat_efficiency
         # Trapezoid rule: the temperature at the end of an hour also starts the next one.
         self.occupied_hours = 0.5 * days.is_occupied + 0.5 * np.roll(days.is_occupied, -1, axis=0)
         importance = nameplate.comfort_priority * nameplate.floor_area / REFERENCE_FLOOR_AREA
@@ -109,6 +107,14 @@ class ControlProblem:
 
     def _create_model(self) -> ThermalModel:
         return create_thermal_model(self.buildings, self.days)
+
+    def _select_restoring_rates(self, efficiency: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the (price, efficiency) at which the next day removes or replaces heat: the day's cheapest.
+
+        Without this charge, a policy could spend the initial state for free.
+        """
+        cheapest_hours = (self.days.prices / efficiency).argmin(axis=0), np.arange(efficiency.shape[1])
+        return self.days.prices[cheapest_hours], efficiency[cheapest_hours]
 
     @cached_property
     def terminal_prices(self) -> FloatArray:
@@ -129,6 +135,12 @@ class ControlProblem:
         prices: FloatArray = EXCESS_DISCOMFORT_ENERGY * size * price
         return prices
 
+    def _estimate_thermostat_peaks(self) -> FloatArray:
+        signs = self.days.load_signs
+        steady_power = self.model.compute_power(signs * np.maximum(signs * self._thermostat_cooling, 0))
+        peaks: FloatArray = _PEAK_THRESHOLD_RATIO * steady_power.max(axis=0)
+        return peaks
+
     @cached_property
     def peak_charge(self) -> tuple[FloatArray, FloatArray]:
         """Each row's (threshold, price): an hour costs price * (kW above the threshold)².
@@ -137,14 +149,11 @@ class ControlProblem:
         coincide across the fleet, so buildings that stay below their thresholds make no new fleet peak.
         """
         nameplate, signs = self.buildings.nameplate, self.days.load_signs
-        thermostat_power = self.model.compute_power(signs * np.maximum(signs * self._thermostat_cooling, 0))
         rated_power = nameplate.reference_capacity / RATED_EFFICIENCY
         if nameplate.heating_capacity is not None and nameplate.backup_capacity is not None:
             heating_power = nameplate.heating_capacity / RATED_EFFICIENCY + nameplate.backup_capacity
             rated_power = np.where((signs < 0) & (heating_power > 0), heating_power, rated_power)
-        thresholds = np.maximum(
-            _PEAK_THRESHOLD_RATIO * thermostat_power.max(axis=0), FREE_POWER_RATIO * rated_power
-        )
+        thresholds = np.maximum(self._estimate_thermostat_peaks(), FREE_POWER_RATIO * rated_power)
         return thresholds, self.reward.peak_charge / rated_power
 
     def advance_hour(
