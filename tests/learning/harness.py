@@ -81,17 +81,17 @@ class SparseTask(TrackingTask):
 class Fleet:
     """Forty agents that all submit in every round."""
 
-    def __init__(self, task=None, policy=None, **settings):
-        self.task = task or TrackingTask()
+    def __init__(self, task=None, policy=None, seed=0, **settings):
+        self.task, self.seed = task or TrackingTask(), seed
         self.config = LearningConfig(episodes_per_gradient=16, **settings)
         self.basis = create_basis(policy or PolicyConfig(hidden_sizes=(12, 12), block_count=4), self.task)
         self.versions = {0: Coefficients(self.basis.spec.block_size)}
         self.context = StepContext(0, 0, self, b"")
-        self.rng = np.random.default_rng(0)
+        self.rng = np.random.default_rng(seed)
         self.restart_learner()
 
     def restart_learner(self):
-        self.learner = create_learner(self.config, self.basis, self.task, 0)
+        self.learner = create_learner(self.config, self.basis, self.task, self.seed)
 
     def get_coefficients(self, version):
         return self.versions[version]

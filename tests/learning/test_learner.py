@@ -36,8 +36,9 @@ def test_defence_keeps_the_gain_that_the_unfiltered_learner_loses():
     assert unfiltered.evaluate_gain() < 0
 
 
-def test_default_step_size_is_stable_at_a_long_lag_and_a_high_curvature():
-    fleet = Fleet()
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 7))])
+def test_default_step_size_is_stable_at_a_long_lag_and_a_high_curvature(seed):
+    fleet = Fleet(seed=seed)
     gains = []
     for _ in range(6):
         fleet.train_policy(10, lag=12)
@@ -156,7 +157,9 @@ def test_takeover_is_rolled_back():
     assert fleet.evaluate_gain() > 0.75
 
 
-def test_corrective_steps_limit_the_overshoot_before_feedback_arrives():
+def test_corrective_steps_limit_the_overshoot_before_feedback_arrives(monkeypatch):
+    # The trust region would also limit it, so both of its bounds on the lag are lifted.
+    monkeypatch.setattr("fleetgrad.learning.modes.FleetStep.max_coefficient_lag", np.inf)
     errors = {}
     for step_count in (2, 0):
         fleet = Fleet(corrective_steps=step_count, max_drift_divergence=10)

@@ -38,6 +38,12 @@ class CheckPlan(NamedTuple):
 class FleetStep:
     """Follows the fleet's direction alone."""
 
+    max_coefficient_lag = 0.1
+    """No step is taken at this root mean square change of the coefficients since the agents' version.
+
+    The features have then rotated, and the metric amplifies the part of a gradient that no longer fits them.
+    """
+
     def propose_step(self, aggregate: Aggregate, fleet_step_size: float, step_size: float) -> Proposal:
         direction = aggregate.direction
         return Proposal(direction, fleet_step_size, float(aggregate.mean @ direction), direction)

@@ -26,7 +26,10 @@ def limit_step(
     lattice_step, states = reference.basis.spec.lattice_step, reference.states
     base_outputs = states.compute_outputs(base_parameters)
     max_drift = max(config.max_drift_divergence, states.compute_divergence(base_outputs, states.outputs))
-    scale = _MAX_COEFFICIENT_CHANGE / max(float(np.sqrt(np.mean(values**2))), _MAX_COEFFICIENT_CHANGE)
+    coefficient_lag = float(np.linalg.norm(reference.parameters - base_parameters)) / len(values) ** 0.5
+    lag_fraction = min(coefficient_lag / reference.step_rule.max_coefficient_lag, 1)
+    max_change = _MAX_COEFFICIENT_CHANGE * (1 - lag_fraction)
+    scale = min(max_change / max(float(np.sqrt(np.mean(values**2))), 1e-30), 1)
     for _ in range(_MAX_TRIALS):
         delta = reference.metric.round_step(scale * values / lattice_step, rng)
         outputs = states.compute_outputs(reference.add_step(delta * lattice_step))

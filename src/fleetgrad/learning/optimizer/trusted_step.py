@@ -16,6 +16,9 @@ _SIMULATOR_RIDGE = 0.3
 class TrustedStep:
     """Follows the members' mean row, shrunk along the directions in which they disagree."""
 
+    max_coefficient_lag = float("inf")
+    """The members' gradients have no lag, and correct the error of the agents' gradients."""
+
     def __init__(self, member_rows: FloatArray, metric: Metric) -> None:
         mean = member_rows.mean(axis=0)
         self._covariance, self._fleet_gain = Covariance(member_rows - mean), FleetGain(metric)
