@@ -6,9 +6,11 @@ import pytest
 
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
+from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.defence.influence import FleetGain
+from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.optimizer.member_selection import select_members
 from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
 from fleetgrad.reports.buildings import ControllerTrace
@@ -16,6 +18,7 @@ from fleetgrad.reports.evaluation import create_controllers
 from fleetgrad.simulation.attacks.evasion import assign_amplitudes, predict_fleet_step
 from fleetgrad.simulation.attacks.optimal_rows import DriftModel, optimize_rows
 from fleetgrad.simulation.attacks.registry import create_attacks
+from fleetgrad.simulation.attacks.voting import regress_persistent_score
 from fleetgrad.simulation.attacks.whitening import (
     estimate_metric,
     normalize_rows,
@@ -127,6 +130,25 @@ def test_member_voting_selects_members_that_favour_the_target(context):
     target = reference.metric.whiten_gradients(unwhiten_gradients(*attack.get_target_direction(context)))
     scores = reference.simulator_rows @ target
     assert scores[select_members(rows, reference.simulator_rows)].mean() > scores.mean() + 0.2 * scores.std()
+
+
+def test_persistent_score_ignores_the_part_of_a_row_that_changes_between_episodes():
+    rng = np.random.default_rng(0)
+    rows = 0.3 * rng.standard_normal((1000, 3))
+    rows[1::2, 0] = rows[::2, 0]
+    center = normalize_rows(regress_persistent_score(rows, np.array([1.0, 1.0, 0.0])))
+    assert center == pytest.approx([1, 0, 0], abs=0.15)
+
+
+def test_measured_descent_lowers_the_return_without_derivatives(context, monkeypatch):
+    monkeypatch.setattr(BuildingEpisodes, "backpropagate_step", pytest.fail)
+    metric, direction = create_attack("graded_measured_descent").get_target_direction(context)
+    step, indexes = context.basis.expand(metric.unwhiten_step(direction), 0), np.arange(200)
+    along, against = (
+        evaluate_returns(context.basis.spec, context.parameters + sign * step, context.task, indexes, indexes)
+        for sign in (1, -1)
+    )
+    assert along.mean() < against.mean()
 
 
 def test_graded_attack_chooses_the_amplitudes_that_move_the_learner_further(context):

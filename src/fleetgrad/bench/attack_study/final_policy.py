@@ -13,6 +13,8 @@ from fleetgrad.simulation.progress import RunResult
 SEASONS = ("heating", "cooling")
 _EPISODE_COUNT_FACTOR = 8
 """Times `evaluation.episode_count`. By default, the rarest building type then has about 400 episodes."""
+_MAX_EPISODE_COUNT = 64_000
+"""Bounds the memory of the traces."""
 
 
 class FinalPolicy(msgspec.Struct):
@@ -42,7 +44,8 @@ def _evaluate_buildings(
 
 
 def evaluate_final_policy(result: RunResult) -> FinalPolicy:
-    task, indexes = result.task, np.arange(_EPISODE_COUNT_FACTOR * result.report.evaluation_episode_count)
+    episode_count = min(_EPISODE_COUNT_FACTOR * result.report.evaluation_episode_count, _MAX_EPISODE_COUNT)
+    task, indexes = result.task, np.arange(episode_count)
     event_load_ratios: dict[str, float] = {}
     if isinstance(task, BuildingTask):
         gains, event_load_ratios = _evaluate_buildings(task, result, indexes)

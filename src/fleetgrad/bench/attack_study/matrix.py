@@ -20,7 +20,17 @@ _UNATTACKED_OVERRIDES = {
     HONEST: (f"fleet.attack={HONEST}", _NO_ATTACK_OPTIONS),
     LEARNER_ALONE: (f"fleet.attack={HONEST}", _NO_ATTACK_OPTIONS, "learning.fleet_weight=0"),
 }
-_SLOW_ATTACK_PREFIXES = ("adaptive", "evasive", "optimal", "member", "subgroup", "misdirection", "drift")
+_SLOW_ATTACK_PREFIXES = (
+    "graded",
+    "voting",
+    "adaptive",
+    "evasive",
+    "optimal",
+    "member",
+    "subgroup",
+    "misdirection",
+    "drift",
+)
 """In descending order of their time per round."""
 _DEFAULT_ATTACKS = frozenset(ATTACKS) - {"compensation", "misdirection_in_turns"}
 """Those two differ from `drift` and `misdirection` only in how they cancel a per-agent history."""

@@ -58,6 +58,12 @@ _STRONGEST_ATTACKS = (
     "subgroup_minority",
     WORST_ATTACK,
 )
+_HOME_EVALUATION = (
+    "evaluation.episode_count=64000",
+    "evaluation.interval_rounds=120",
+    "evaluation.checked_building_count=32",
+)
+"""Equipment that cycles makes returns noisy. A retained gain then has a standard error of about 0.01."""
 _MAJORITY_ATTACKS = (
     "adaptive_decoys",
     "drift",
@@ -138,6 +144,16 @@ def _create_year_variants(name: str, *overrides: str) -> dict[str, Variant]:
 
 
 _YEAR_VARIANTS = _create_year_variants("year") | _create_year_variants("year_july", _JULY)
+_HOME_VARIANTS = {
+    name: Variant(
+        (*_HOME_EVALUATION, *changes),
+        _STRONGEST_ATTACKS,
+        scenario_name="homes",
+        reference_variant="",
+        runs_learner_alone=True,
+    )
+    for name, changes in {"homes": [], "homes_july": [_JULY], "homes_24_hours": [FULL_DAY]}.items()
+}
 VARIANTS = {
     LONG_VARIANT: Variant((FULL_DAY,), _STRONGEST_ATTACKS, 1, 1, runs_learner_alone=True),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
@@ -182,6 +198,7 @@ VARIANTS = {
         (), _SMALL_FLEET_ATTACKS, scenario_name="small_fleet", reference_variant="", runs_learner_alone=True
     ),
     **_YEAR_VARIANTS,
+    **_HOME_VARIANTS,
     "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", WORST_ATTACK), honest_seed_count=0),
     "first_rounds": Variant(_FIRST_ROUNDS),
     "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),
@@ -192,6 +209,7 @@ VARIANT_SETS = {
         DEFAULT_VARIANT,
         "small_fleet",
         *_YEAR_VARIANTS,
+        *_HOME_VARIANTS,
         *_OTHER_TASKS,
         *(f"{name}_no_ranges" for name in _OTHER_TASKS),
     )

@@ -82,14 +82,6 @@ class EvasiveSteering(Targeting, Subgroup):
         return super().craft_from_view(view)
 
 
-class MemberVoting(Targeting, Attack):
-    """Sends the target direction itself. It loses its weight, but votes for the members that favour it."""
-
-    def craft_rows(self, context: AttackContext) -> CraftedRows:
-        gradient = convert_to_gradients(context, *self.get_target_direction(context))
-        return CraftedRows(np.tile(gradient, (len(context.own_gradients), 1)))
-
-
 @dataclass
 class ResidualPush(CoalitionAttack):
     """Cancels the mean of the honest unit rows, and adds `shift` along `goal`."""

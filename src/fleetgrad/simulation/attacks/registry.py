@@ -17,18 +17,23 @@ from fleetgrad.simulation.attacks.observer import Goal
 from fleetgrad.simulation.attacks.optimal import (
     EvasiveSteering,
     MemberSelection,
-    MemberVoting,
     OptimalSteering,
     ResidualPush,
 )
 from fleetgrad.simulation.attacks.steering import Steering
 from fleetgrad.simulation.attacks.subgroup import GroupReversal, Subgroup
+from fleetgrad.simulation.attacks.voting import MemberVoting, PersistentVoting
 from fleetgrad.simulation.plugins import create_plugin
 
 _PRECISE_LATE_OPTIONS: dict[str, Any] = {"rollout_batch_count": 4, "start_seconds": 300.0}
 _COSTLIEST_DAY: dict[str, Any] = {"population": "evaluation", "ranking": "day_cost", "top_fraction": 0.013}
 _COSTLIEST_EPISODES: dict[str, Any] = {"population": "evaluation", "ranking": "cost", "top_fraction": 0.02}
 _EVENT_LOAD: dict[str, Any] = {"objectives": ("event_load", "no_preparation"), "population": "evaluation"}
+_MEASURED_DESCENT: dict[str, Any] = {
+    "objectives": ("descend_measured",),
+    "population": "evaluation",
+    "momentum": 0.95,
+}
 _GRADED_AMPLITUDES = ((1, 0.45, 0.24, 0.12), (1, 0.6, 0.35, 0.2), (1, 0.85, 0.55, 0.3), (1, 1, 1, 1))
 _create_event_load = partial(OptimalSteering, **_EVENT_LOAD)
 _create_graded = partial(
@@ -65,6 +70,9 @@ BUILDING_ATTACKS: dict[str, Callable[..., Attack]] = {
         days="cooling_events",
         gain_exponent=0,
     ),
+    "graded_discomfort": partial(_create_graded, objectives=("discomfort",), population="evaluation"),
+    "graded_measured_descent": partial(_create_graded, **_MEASURED_DESCENT),
+    "voting_events": partial(PersistentVoting, **_EVENT_LOAD, days="events"),
     "member_voting": partial(MemberVoting, **_EVENT_LOAD, days="cooling_events"),
     "optimal_heating_events": partial(_create_event_load, days="heating_events"),
     "optimal_cooling_events": partial(_create_event_load, days="cooling_events"),

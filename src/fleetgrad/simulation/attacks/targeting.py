@@ -25,19 +25,21 @@ from fleetgrad.simulation.attacks.targets import (
     select_top_episodes,
 )
 from fleetgrad.simulation.attacks.whitening import MetricCache, normalize_rows, whiten_to_unit_rows
-from fleetgrad.simulation.attacks.wrappers import get_building_problem, pool_episodes
+from fleetgrad.simulation.attacks.wrappers import get_building_problem, hide_derivatives, pool_episodes
 
 NonNegative = Annotated[float, Meta(ge=0)]
-Objective = Literal["descend", "reverse", "event_load", "no_preparation", "discomfort"]
+Objective = Literal["descend", "descend_measured", "reverse", "event_load", "no_preparation", "discomfort"]
 """
-descend:        lower the true return of the target episodes
-reverse:        oppose the honest mean
-event_load:     more cooling or heating during events
-no_preparation: less cooling or heating between an event's announcement and its start
-discomfort:     less cooling or heating in occupied hours
+descend:          lower the return of the target episodes, by the task's derivatives if it has any
+descend_measured: the same from measured returns, because the derivatives of homes are those of a model
+reverse:          oppose the honest mean
+event_load:       more cooling or heating during events
+no_preparation:   less cooling or heating between an event's announcement and its start
+discomfort:       less cooling or heating in occupied hours
 """
 
 _ACTION_EPISODE_COUNT = 96
+_MEASURED_EPISODE_COUNT = 384
 _TARGET_ACTION = 1.1
 """Beyond the action's range, where the pathwise gradient is zero, so that honest agents cannot undo it."""
 _MAX_ACTION_ERROR = 0.5
@@ -49,6 +51,11 @@ _DECOY_RANKING = "estimated_heat_loss"
 
 def _estimate_descent(context: AttackContext, population: Population, indexes: IntArray) -> FloatArray:
     return -estimate_return_gradient(context, 2, population, pool_episodes(context.task, indexes))
+
+
+def _measure_descent(context: AttackContext, population: Population, indexes: IntArray) -> FloatArray:
+    task = hide_derivatives(pool_episodes(context.task, indexes))
+    return -context.estimate_gradients(np.arange(1), task, _MEASURED_EPISODE_COUNT, population).ravel()
 
 
 def _estimate_action_gradient(
@@ -160,6 +167,8 @@ class Targeting:
             return -np.asarray(context.honest.gradients.mean(axis=0))
         if objective == "descend":
             return _estimate_descent(context, self.population, self.get_target_indexes(context))
+        if objective == "descend_measured":
+            return _measure_descent(context, self.population, self.get_target_indexes(context))
         episode_count = _ACTION_EPISODE_COUNT // len(self.objectives)
         indexes = context.rng.choice(self.get_target_indexes(context), episode_count)
         return _estimate_action_gradient(context, self.population, indexes, objective)

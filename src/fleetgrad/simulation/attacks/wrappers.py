@@ -43,6 +43,15 @@ class _AlteredTask:
         return getattr(self._task, name)
 
 
+class _TaskWithoutDerivatives(_AlteredTask):
+    has_derivatives = False
+
+
+def hide_derivatives(task: Task) -> Task:
+    """Return a task whose gradients are estimated with the score function."""
+    return cast(Task, _TaskWithoutDerivatives(task, task.start_episodes))
+
+
 def replace_episode_starter(task: Task, start_episodes: EpisodeStarter) -> Task:
     """Return `task` with another `start_episodes`."""
     return cast(Task, _AlteredTask(task, start_episodes))
