@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from itertools import chain
 from typing import Any, TypeAlias, TypeVar
 
@@ -46,12 +47,16 @@ def count_threads() -> int:
 
 
 def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
-    """Apply a `function` that spends its time in NumPy, which releases the GIL."""
-    items = list(items)
-    if (thread_count := min(count_threads(), len(items))) <= 1:
+    """Apply a `function` that spends its time in NumPy, which releases the GIL. Calls must not be nested."""
+    items, thread_count = list(items), count_threads()
+    if min(thread_count, len(items)) <= 1:
         return list(map(function, items))
-    with ThreadPoolExecutor(thread_count, "rows") as executor:
-        return list(executor.map(function, items))
+    return list(_get_executor(thread_count).map(function, items))
+
+
+@cache
+def _get_executor(thread_count: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(thread_count, "rows")
 
 
 def compute_rows(compute_chunk: Callable[[slice], FloatArray], row_count: int, width: int) -> FloatArray:
