@@ -44,11 +44,14 @@ def test_replay_shortens_steps_as_much_as_a_rerun(training_run):
 def test_every_replay_of_a_negligible_step_gives_the_members_own_rows():
     fleet = Fleet(create_task(EnvironmentConfig(), None))
     simulator = Simulator(fleet.config, fleet.basis, fleet.task)
+    exact = Reference(fleet.config, simulator, fleet.context, seed=0)
     simulator.is_linearizable = True
     reference = Reference(fleet.config, simulator, fleet.context, seed=0)
+    assert reference.norm_bound == pytest.approx(exact.norm_bound, rel=1e-4)
+    np.testing.assert_allclose(reference.simulator_rows, exact.simulator_rows, atol=1e-3)
     for _ in range(2):
         rows = reference.estimate_rows_after_step(np.full(reference.basis.spec.block_size, 1e-20))
-        np.testing.assert_allclose(rows, reference.simulator_rows[:32], atol=1e-3)
+        np.testing.assert_allclose(rows, exact.simulator_rows[:32], atol=1e-3)
 
 
 @pytest.mark.slow

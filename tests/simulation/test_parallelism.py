@@ -5,7 +5,7 @@ import pytest
 
 from fleetgrad.config.scenario import create_scenario
 from fleetgrad.learning.interface import StepContext
-from fleetgrad.learning.prefetch import PrefetchingSimulator, ThreadRunner
+from fleetgrad.learning.prefetch import PrefetchingSimulator
 from fleetgrad.learning.reference import Reference
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.coefficients import Coefficients
@@ -16,10 +16,8 @@ from fleetgrad.simulation.process_plan import ProcessPlan, plan_processes
 from fleetgrad.simulation.workers import ClaimCounter, WorkerPool
 
 
-def test_other_threads_and_processes_compute_every_batch_of_a_step_with_the_same_result(
-    tmp_path, monkeypatch
-):
-    trainer = Trainer(create_scenario({"policy.hidden_sizes": [8]}))
+def test_other_processes_compute_every_batch_of_a_step_with_the_same_result(tmp_path, monkeypatch):
+    trainer = Trainer(create_scenario({"policy.hidden_sizes": [128]}))
     config, block_size = trainer.scenario.learning, trainer.basis.spec.block_size
     policies = [Coefficients(block_size).add_deltas({0: np.full(block_size, value)}) for value in range(6)]
     context = StepContext(5, 0, Mock(get_coefficients=policies.__getitem__), b"")
@@ -34,8 +32,6 @@ def test_other_threads_and_processes_compute_every_batch_of_a_step_with_the_same
 
     arguments = config, trainer.basis, trainer.task
     expected = compute_results(Simulator(*arguments))
-    threaded_simulator = PrefetchingSimulator(*arguments, ThreadRunner(Simulator(*arguments), 2))
-    np.testing.assert_equal(compute_results(threaded_simulator), expected)
     for name in ("estimate_gradients", "get_episodes", "linearize_batch"):
         monkeypatch.delattr(Simulator, name)
     with WorkerPool(SimulatorWorker, [(trainer.scenario, claims := ClaimCounter())] * 2) as pool:

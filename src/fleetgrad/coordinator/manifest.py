@@ -34,7 +34,8 @@ def encode_manifest(records: Iterable[tuple[int, int, int, bytes, int]]) -> byte
 
     Each record has the fields of `ManifestRecord`.
     """
-    table = np.array(sorted(map(tuple, records)), _RECORD)
+    table = np.fromiter(records, _RECORD)
+    table = table[np.lexsort((table["sequence"], table["agent_index"]))]
     table["agent_index"][1:] = np.diff(table["agent_index"])
     return zlib.compress(table.view(np.uint8).reshape(-1, _RECORD.itemsize).T.tobytes(), zlib.Z_BEST_SPEED)
 

@@ -30,6 +30,8 @@ class Linearization(NamedTuple):
     noise: FloatArray
     observation_jacobians: FloatArray
     block_jacobians: FloatArray
+    weights: FloatArray
+    """The derivative of the episode's return with respect to each mean action."""
 
 
 def is_linearizable(spec: PolicySpec, task: EpisodeSource, episode_count: int) -> bool:
@@ -65,7 +67,9 @@ def linearize_episodes(
         backpropagate(layers, activations, np.tile(unit, (len(activations[0]), 1)))
         for unit in np.eye(spec.action_size)
     ]
-    observation_jacobians = [deltas[0] @ layers[0][:-1].T for deltas in term_deltas]
+    observation_jacobians = np.stack([deltas[0] @ layers[0][:-1].T for deltas in term_deltas], axis=1)
+    observation_jacobians = observation_jacobians.reshape(*outputs.shape, -1)
+    feedback = GaussianHead.compute_slopes(outputs)[..., None] * observation_jacobians
     block_jacobians = [basis.project_samples(activations, deltas, block_index) for deltas in term_deltas]
     return Linearization(
         member_indexes,
@@ -73,8 +77,9 @@ def linearize_episodes(
         episodes.observations,
         outputs,
         episodes.samples - GaussianHead.compute_means(outputs),
-        np.stack(observation_jacobians, axis=1).reshape(*outputs.shape, -1),
+        observation_jacobians,
         np.stack(block_jacobians, axis=1).reshape(*outputs.shape, -1),
+        compute_mean_gradients(cast(DifferentiableEpisodes, batch), episodes, feedback),
     )
 
 
@@ -85,18 +90,20 @@ class EpisodeReplay:
     network's second derivatives are omitted.
     """
 
-    def __init__(self, task: EpisodeSource, parts: Sequence[Linearization], episode_count: int) -> None:
+    def __init__(
+        self, task: EpisodeSource, parts: Sequence[Linearization], episode_count: int, action_std: float
+    ) -> None:
         """Each member has `episode_count` consecutive episodes in `parts`."""
         self._task, self._episodes = task, Linearization._make(map(np.concatenate, zip(*parts, strict=True)))
         self._member_count = len(self._episodes.member_indexes) // episode_count
+        self._action_std = action_std
+        self.gradients = self._sum_steps(self._episodes.weights, self._episodes.outputs)
+        """Of each member under the recorded policy, as from `Simulator.estimate_gradients`."""
         self._unused_batches = [self._start_episodes()]
         """Starting the episodes costs as much as replaying them."""
 
-    def estimate_directions(self, values: FloatArray) -> FloatArray:
-        """Return each member's gradient, up to a positive factor, after the block changes by `values`.
-
-        A row is zero if it is not finite.
-        """
+    def estimate_gradients(self, values: FloatArray) -> FloatArray:
+        """Return `gradients` after the block's real coefficients change by `values`."""
         episodes = self._episodes
         batch = self._unused_batches.pop() if self._unused_batches else self._start_episodes()
         jacobians = episodes.block_jacobians.reshape(self._member_count, -1, len(values))
@@ -107,12 +114,18 @@ class EpisodeReplay:
             outputs[:, step] += np.vecdot(episodes.observation_jacobians[:, step], deviations[:, None])
             samples[:, step] += GaussianHead.compute_means(outputs[:, step])
             rewards[:, step], _ = batch.step(samples[:, step].clip(-1, 1))
-        slopes = GaussianHead.compute_slopes(outputs)
+        feedback = GaussianHead.compute_slopes(outputs)[..., None] * episodes.observation_jacobians
         trajectories = Trajectories(episodes.observations, samples, rewards, np.ones(rewards.shape, bool))
-        weights = slopes * compute_mean_gradients(
-            batch, trajectories, slopes[..., None] * episodes.observation_jacobians
+        return self._sum_steps(compute_mean_gradients(batch, trajectories, feedback), outputs)
+
+    def _sum_steps(self, weights: FloatArray, outputs: FloatArray) -> FloatArray:
+        weights = weights.reshape(self._member_count, 1, -1)
+        norms = np.linalg.norm(weights, axis=2, keepdims=True).clip(min=1e-30)  # the per-agent normalization
+        weights = (
+            weights / norms * GaussianHead.compute_slopes(outputs).reshape(weights.shape) / self._action_std
         )
-        rows: FloatArray = (weights.astype(np.float32).reshape(self._member_count, 1, -1) @ jacobians)[:, 0]
+        jacobians = self._episodes.block_jacobians.reshape(self._member_count, weights.shape[2], -1)
+        rows: FloatArray = (weights.astype(np.float32) @ jacobians)[:, 0]
         rows[~np.isfinite(rows).all(axis=1)] = 0
         return rows
 

@@ -1,10 +1,9 @@
 """A simulator that computes its announced calls concurrently. No result depends on the announcements."""
 
 from collections.abc import Callable, Hashable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, Protocol
 
-from fleetgrad.arrays import FloatArray, count_threads
+from fleetgrad.arrays import FloatArray
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.learning.linearization import Linearization
@@ -14,8 +13,6 @@ from fleetgrad.policy.coefficients import Coefficients
 
 _MAX_RESULT_COUNT = 64
 """More than the calls of a step."""
-_MAX_THREAD_COUNT = 2
-"""With more, the environment's many short NumPy calls spend their time handing over the GIL."""
 
 
 class SimulatorCall(NamedTuple):
@@ -33,17 +30,6 @@ class CallRunner(Protocol):
         """Return for each call a function that waits for its result, or raises its `FloatingPointError`."""
 
     def clear_episodes(self) -> None: ...
-
-
-class ThreadRunner:
-    def __init__(self, simulator: Simulator, thread_count: int) -> None:
-        self._simulator, self._executor = simulator, ThreadPoolExecutor(thread_count, "simulator")
-
-    def start_calls(self, calls: list[SimulatorCall]) -> list[Callable[[], Any]]:
-        return [self._executor.submit(call.compute_result, self._simulator).result for call in calls]
-
-    def clear_episodes(self) -> None:
-        self._simulator.clear_episodes()
 
 
 class PrefetchingSimulator(Simulator):
@@ -97,11 +83,3 @@ def _get_batch_key(
     method_name: str, parameters: FloatArray, block_index: int, batch: MemberBatch
 ) -> Hashable:
     return method_name, id(parameters), block_index, batch.member_indexes.tobytes(), batch.seed
-
-
-def create_threaded_simulator(config: LearningConfig, basis: BlockBasis, task: Task) -> Simulator:
-    """Use threads only if the class of `task` sets `is_thread_safe`. A wrapper does not forward it."""
-    simulator, thread_count = Simulator(config, basis, task), min(count_threads(), _MAX_THREAD_COUNT)
-    if thread_count == 1 or not getattr(type(task), "is_thread_safe", False):
-        return simulator
-    return PrefetchingSimulator(config, basis, task, ThreadRunner(simulator, thread_count))

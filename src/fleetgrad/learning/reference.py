@@ -1,6 +1,6 @@
 """Everything that a step needs to know about its reference policy, the parent, before gradients arrive."""
 
-from itertools import product
+from itertools import product, starmap
 
 import numpy as np
 
@@ -53,7 +53,9 @@ class Reference:
             previous_parameters = self.get_parameters(max(version - 1, state.first_version))
             gradient_calls += self._list_gradient_calls(previous_parameters, self._corrective_batches)
         episode_calls = [*product([parent, *anchors], [episode_seed]), *check_calls]
-        simulator.prefetch_results(gradient_calls, episode_calls, linearization_calls)
+        simulator.prefetch_results(
+            gradient_calls[len(linearization_calls) :], episode_calls, linearization_calls
+        )
 
         observations = simulator.sample_observations(self.parameters, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
@@ -62,7 +64,8 @@ class Reference:
             states.compute_fisher(), config.damping, get_relative_noise(self.basis.spec)
         )
         displacements = compute_displacements(simulator, parent, anchors, self.states, episode_seed, rng)
-        gradients = self._estimate_gradients(self.parameters, self._batches)
+        self._replay = simulator.create_replay(linearization_calls)
+        gradients = self._estimate_all_gradients()
         norms = compute_row_norms(gradients)
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
@@ -72,7 +75,6 @@ class Reference:
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
         self._rows_by_version: dict[int, FloatArray] = {}
-        self._replay = simulator.create_replay(linearization_calls)
         returns = [simulator.get_episodes(*call).returns for call in check_calls]
         self.check = check_version(state, version, np.reshape(returns, (len(check_plan.policies), -1)))
 
@@ -88,7 +90,7 @@ class Reference:
         if not values.any():
             return self.simulator_rows[: sum(len(batch.member_indexes) for batch in self._corrective_batches)]
         if self._replay:
-            return self._convert_to_rows(self._replay.estimate_directions(values))
+            return self._convert_to_rows(self._replay.estimate_gradients(values))
         return self._convert_to_rows(
             self._estimate_gradients(self.add_step(values), self._corrective_batches)
         )
@@ -110,6 +112,12 @@ class Reference:
         return self._convert_to_rows(
             self._estimate_gradients(self.get_parameters(version), self._corrective_batches)
         )
+
+    def _estimate_all_gradients(self) -> FloatArray:
+        batches = self._batches[_CORRECTIVE_BATCH_COUNT if self._replay else 0 :]
+        parts = [self._replay.gradients] if self._replay else []
+        calls = self._list_gradient_calls(self.parameters, batches)
+        return np.concatenate([*parts, *starmap(self._simulator.estimate_gradients, calls)])
 
     def _estimate_gradients(self, parameters: FloatArray, batches: list[MemberBatch]) -> FloatArray:
         calls = self._list_gradient_calls(parameters, batches)

@@ -137,9 +137,9 @@ class Simulator:
     def create_replay(self, calls: Sequence[GradientCall]) -> EpisodeReplay | None:
         """Return None unless there are `calls`, and each has a linearization."""
         parts = [part for call in calls if (part := self.linearize_batch(*call))]
-        return (
-            EpisodeReplay(self._task, parts, _EPISODES_PER_MEMBER) if 0 < len(parts) == len(calls) else None
-        )
+        if not 0 < len(parts) == len(calls):
+            return None
+        return EpisodeReplay(self._task, parts, _EPISODES_PER_MEMBER, self.basis.spec.action_std)
 
 
 def _sample_episodes(

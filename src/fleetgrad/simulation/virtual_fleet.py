@@ -61,11 +61,9 @@ class VirtualFleet:
         self, open_time: float, close_time: float
     ) -> tuple[list[Candidate], list[RoutedJob]]:
         """Return the gateways' candidates, and the adversaries' computed jobs."""
-        self._new_jobs += chain(*self._call_workers("open_round", open_time, close_time))
+        self._call_workers("open_round", open_time, close_time)
         adversary_jobs: list[RoutedJob] = []
         while True:
-            self._start_new_jobs()
-            self._receive_computed_jobs()
             honest_jobs: list[RoutedJob] = []
             for routed in self._computed_jobs:
                 is_adversary = self._trainer.is_adversary(routed.job.member_index)
@@ -73,6 +71,8 @@ class VirtualFleet:
             candidates, self._computed_jobs = self._submit_jobs(honest_jobs), []
             if not self._new_jobs:
                 return candidates, adversary_jobs
+            self._start_new_jobs()
+            self._receive_computed_jobs()
 
     def _craft_gradients(
         self,

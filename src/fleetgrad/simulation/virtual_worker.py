@@ -64,16 +64,12 @@ class VirtualWorker:
     def add_fits(self, fits: MemberFits) -> None:
         self._trainer.add_fits(fits)
 
-    def open_round(self, open_time: float, close_time: float) -> list[RoutedJob]:
-        """Run every member to `close_time`, or until it needs a gradient."""
+    def open_round(self, open_time: float, close_time: float) -> None:
         self._archive.refresh_state()
         self._close_time = close_time
         gateway = self._get_gateway(open_time)
         self._gateways = {bisect_right(self._total_outage_times, open_time): gateway}
         gateway.follow_log(open_time)
-        for shard in self._shards:
-            shard.run_until(close_time)
-        return self._take_jobs()
 
     def run_ahead(self, lookahead_time: float) -> list[RoutedJob]:
         """Return the jobs up to `lookahead_time` that cannot depend on the open round's commit."""
@@ -94,7 +90,10 @@ class VirtualWorker:
         return computed_jobs
 
     def submit_jobs(self, jobs: list[RoutedJob]) -> WorkerState:
-        """Run on with computed jobs. Adversaries submit at the last instant of the round."""
+        """Deliver computed jobs, and run every member to the close or until it needs a gradient.
+
+        Adversaries submit at the last instant of the round.
+        """
         close_time = self._close_time
         for _, number, request_time, job in sorted(jobs, key=lambda routed: routed.number):
             shard, pending_job = self._pending_jobs.pop(number)

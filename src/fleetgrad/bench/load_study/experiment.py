@@ -71,7 +71,8 @@ def sum_cpu_seconds(cluster: LocalCluster) -> dict[str, float]:
     for name in cluster.names:
         for process_name, process in cluster.list_processes(name).items():
             kind = process_name.partition("-")[0]
-            totals[kind] = totals.get(kind, 0.0) + sum(process.cpu_times()[:2])
+            for member in [process, *(process.children() if kind == "learner" else ())]:
+                totals[kind] = totals.get(kind, 0.0) + sum(member.cpu_times()[:2])
     return totals
 
 

@@ -41,8 +41,6 @@ class BuildingTask:
     action_kind: ActionKind = "continuous"
     horizon = HOUR_COUNT
     has_derivatives = True
-    is_thread_safe = True
-    """Different batches of the simulator population may run in different threads."""
     action_std = 0.05
     """Exploration noise of 0.25 K. More biases the deployed policy away from the comfort limit."""
     _type_names = tuple(BUILDING_TYPES)

@@ -4,19 +4,25 @@ import asyncio
 import gc
 import hashlib
 import logging
+import math
 import os
 import threading
+import time
+from functools import partial
 
 from fleetgrad.arrays import IntArray
 from fleetgrad.config.replica import ReplicaConfig
-from fleetgrad.coordinator.job import read_job
+from fleetgrad.coordinator.job import Job, read_job
 from fleetgrad.coordinator.job_inputs import load_job
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.factory import create_learner
 from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, RowSpace, StepContext, StepResult
-from fleetgrad.learning.prefetch import create_threaded_simulator
+from fleetgrad.learning.prefetch import PrefetchingSimulator
+from fleetgrad.learning.simulator import Simulator
+from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.learner.simulator_pool import SimulatorPool
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.supervisor.reports import get_job_problem_path
 from fleetgrad.storage.archive import open_replica_archive
@@ -24,8 +30,15 @@ from fleetgrad.storage.archive import open_replica_archive
 _MIN_LOAD_TIMEOUT_SECONDS = 30.0
 _RESTART_DELAY_SECONDS = 5.0
 _POLL_SECONDS = 0.1
+_SLOW_PREPARATION_SHARE, _MIN_SLOW_PREPARATION_SECONDS = 0.25, 0.5
+"""Of a round. The leader uses more processes if a preparation in one needs more CPU time."""
 
 logger = logging.getLogger(__name__)
+
+
+def _create_simulator(stored_job: Job, spec: PolicySpec) -> Simulator:
+    job = load_job(stored_job, spec)
+    return Simulator(job.config.learning, job.basis, job.task)
 
 
 class JobLearner:
@@ -40,14 +53,26 @@ class JobLearner:
         self._lock = threading.Lock()
         self._learner: IncrementalLearner | None = None
         self._job_index = 0
+        self._stepped_round_index = -math.inf
+        self._max_cpu_seconds = 0.0
+        """Of the longest preparation for this job."""
+        self._pool: SimulatorPool
 
     def prepare_step(self, context: StepContext) -> None:
-        self._load_learner().prepare_step(context)
+        learner, round_seconds = self._load_learner(), get_round_wall_seconds(self._follower.state)
+        max_seconds = max(_SLOW_PREPARATION_SHARE * round_seconds, _MIN_SLOW_PREPARATION_SECONDS)
+        is_leader = self._stepped_round_index >= context.round_index - 1
+        self._pool.is_enabled = is_leader and self._max_cpu_seconds > max_seconds
+        start_seconds = time.thread_time()
+        learner.prepare_step(context)
+        self._max_cpu_seconds = max(self._max_cpu_seconds, time.thread_time() - start_seconds)
 
     def prepare_rows(self, context: StepContext, base_versions: IntArray) -> RowSpace | None:
         return self._load_learner().prepare_rows(context, base_versions)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
+        self.prepare_step(context)  # an overloaded learner closes rounds without a separate preparation
+        self._stepped_round_index = context.round_index
         return self._load_learner().compute_step(context, batch)
 
     def _load_learner(self) -> IncrementalLearner:
@@ -55,11 +80,17 @@ class JobLearner:
             self._archive.refresh_state()
             state = self._archive.state
             if self._learner is None or self._job_index != state.job_index:
-                self._learner = None
+                self._learner, self._max_cpu_seconds = None, 0.0
                 gc.collect()  # an environment may have reference cycles, and full collections are rare
-                job = load_job(read_job(self._archive), state.spec)
+                create_simulator = partial(
+                    _create_simulator, stored_job := read_job(self._archive), state.spec
+                )
+                job = load_job(stored_job, state.spec)
                 arguments = job.config.learning, job.basis, job.task
-                self._learner = create_learner(*arguments, self._seed, create_threaded_simulator(*arguments))
+                self._pool = SimulatorPool(Simulator(*arguments), create_simulator)
+                self._learner = create_learner(
+                    *arguments, self._seed, PrefetchingSimulator(*arguments, self._pool)
+                )
                 self._job_index = state.job_index
             return self._learner
 

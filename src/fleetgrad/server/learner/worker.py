@@ -100,12 +100,10 @@ class StepWorker:
             self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
 
     def _prepare_step(self) -> None:
-        self._early_rows, start_cpu_seconds = None, time.process_time()
+        self._early_rows = None
         self._archive.refresh_state()
         self._learner.prepare_step(create_step_context(self._archive))
-        seconds = max(  # with several threads, the CPU time is the longer one
-            time.monotonic() - self._preparation_start_time, time.process_time() - start_cpu_seconds
-        )
+        seconds = time.monotonic() - self._preparation_start_time
         # One long preparation is no sign of load: it may have spanned a pause of the process.
         self.last_preparation_seconds, self._previous_seconds = min(seconds, self._previous_seconds), seconds
 

@@ -1,0 +1,74 @@
+"""Child processes that run the learner's simulator. Its many short NumPy calls do not scale in threads."""
+
+import contextlib
+import logging
+import multiprocessing
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
+from functools import cache, partial
+from typing import Any
+
+from fleetgrad.arrays import count_threads
+from fleetgrad.learning.prefetch import SimulatorCall
+from fleetgrad.learning.simulator import Simulator
+
+logger = logging.getLogger(__name__)
+_child_simulator: Simulator
+
+
+class SimulatorPool:
+    """A `CallRunner`. Calls run in this process while it is disabled, and while children start or fail."""
+
+    def __init__(self, simulator: Simulator, create_simulator: Callable[[], Simulator]) -> None:
+        """`create_simulator` must be picklable, and return a copy of `simulator`."""
+        self.is_enabled = False
+        self._simulator, self._create_simulator = simulator, create_simulator
+        self._process_count = count_threads() // 2
+        self._executor: Future[ProcessPoolExecutor] | None = None
+
+    def start_calls(self, calls: list[SimulatorCall]) -> list[Callable[[], Any]]:
+        if self.is_enabled and self._process_count > 1:
+            self._executor = self._executor or ThreadPoolExecutor(1).submit(self._start_processes)
+            try:
+                if self._executor.done():
+                    futures = [self._executor.result().submit(_compute_result, call) for call in calls]
+                    return [
+                        partial(self._wait_for_result, *pair) for pair in zip(calls, futures, strict=True)
+                    ]
+            except (BrokenExecutor, OSError) as error:
+                logger.warning("restarting the simulator's processes: %s", error)
+                self._executor = None
+        return [cache(partial(call.compute_result, self._simulator)) for call in calls]
+
+    def clear_episodes(self) -> None:
+        self._simulator.clear_episodes()
+
+    def _start_processes(self) -> ProcessPoolExecutor:
+        context = multiprocessing.get_context("spawn")
+        executor = ProcessPoolExecutor(self._process_count, context, _start_child, (self._create_simulator,))
+        wait([executor.submit(os.getpid) for _ in range(self._process_count)])
+        return executor
+
+    def _wait_for_result(self, call: SimulatorCall, future: Future[object]) -> object:
+        with contextlib.suppress(BrokenExecutor):
+            return future.result()
+        return call.compute_result(self._simulator)
+
+
+def _start_child(create_simulator: Callable[[], Simulator]) -> None:
+    global _child_simulator
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    _child_simulator = create_simulator()
+
+
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(0)
+
+
+def _compute_result(call: SimulatorCall) -> object:
+    _child_simulator.clear_episodes()  # the parent caches results, and discards them after a fault
+    return call.compute_result(_child_simulator)
