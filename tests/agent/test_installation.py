@@ -87,6 +87,14 @@ def test_invalid_provisioning_file_names_the_cause(tmp_path, changes, message):
         read_identity(path)
 
 
+def test_agent_starts_with_a_state_directory_that_cannot_be_read_or_created(tmp_path, identity):
+    (tmp_path / "policy").mkdir()
+    (tmp_path / "file").touch()
+    for state_directory in (tmp_path, tmp_path / "file" / "state"):
+        with AgentRuntime(identity, state_directory, BlockBasis(identity.spec)) as runtime:
+            assert runtime.policy is None
+
+
 def test_state_directory_serves_one_agent_at_a_time(tmp_path, identity):
     basis = BlockBasis(identity.spec)
     with AgentRuntime(identity, tmp_path, basis), pytest.raises(FleetgradError, match="in use"):

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import logging
+import os
 import threading
 import time
 from collections.abc import Iterator
@@ -192,9 +193,11 @@ def encode_blocks(
 
 
 def _lock_directory(directory: Path, resources: contextlib.ExitStack) -> None:
-    """Two agents on one state would reuse each other's sequence numbers and budget."""
-    file = resources.enter_context((directory / "lock").open("w"))
+    """Two agents on one state would reuse each other's sequence numbers and budget. It writes nothing."""
     try:
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        resources.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError as error:
         raise FleetgradError(f"state_directory={directory} is in use by another agent") from error
+    except OSError as error:  # a failed disk must not end the control loop
+        logger.error("cannot open state_directory=%s, so the state stays in memory: %s", directory, error)

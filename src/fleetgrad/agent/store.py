@@ -1,5 +1,6 @@
 """Durable storage of an agent's state."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -52,7 +53,8 @@ class FileStore:
     """One file per document: a checksum, then JSON."""
 
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with contextlib.suppress(OSError):  # each write reports it
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
 
     def write(self, name: str, document: Document) -> None:
@@ -65,7 +67,10 @@ class FileStore:
 
     def read(self, name: str) -> Document | None:
         path = self._directory / name
-        content = path.read_bytes() if path.exists() else b""
+        try:
+            content = path.read_bytes()
+        except OSError:
+            return None
         checksum, data = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
         if checksum != _compute_checksum(data):
             return None
