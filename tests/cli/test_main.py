@@ -17,7 +17,9 @@ def test_version_option_prints_the_release_of_both_packages():
         assert output == f"fleetgrad {tomllib.loads(path.read_text())['project']['version']}\n"
 
 
-@pytest.mark.parametrize("error", [MemoryError(), ExceptionGroup("tasks", [MemoryError()])])
+@pytest.mark.parametrize(
+    "error", [MemoryError(), ExceptionGroup("tasks", [MemoryError()]), ImportError("failed to map segment")]
+)
 def test_exhausted_memory_is_reported_in_one_line(monkeypatch, error):
     monkeypatch.setattr("fleetgrad.cli.training.application", Mock(side_effect=error))
     monkeypatch.setattr(sys, "argv", ["fleetgrad", "training", "update"])

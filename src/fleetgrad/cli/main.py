@@ -57,11 +57,16 @@ def _create_help_application() -> typer.Typer:
 
 
 def _run_command(command: str) -> None:
+    message = f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input"
     try:
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
         application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")
     except* MemoryError:
-        sys.exit(f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input")
+        sys.exit(message)
+    except* ImportError as errors:
+        if errors.subgroup(lambda error: "failed to map segment" in str(error)):
+            sys.exit(message)
+        raise
 
 
 def main() -> None:

@@ -38,11 +38,15 @@ def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) ->
 
 def _run_with_polars(function: Callable[[], Result]) -> Result:
     os.environ["POLARS_MAX_THREADS"] = str(_get_thread_count())
-    from polars.exceptions import PanicException
+    import polars as pl
 
+    if not pl.__version__ and _has_memory_limit():  # Polars only warns if it cannot map its library
+        raise MemoryError
     try:
         return function()
-    except PanicException as error:  # it could not start a thread or map the file, and has printed that
+    except (
+        pl.exceptions.PanicException
+    ) as error:  # it could not start a thread or map the file, and has printed that
         raise MemoryError from error
 
 
