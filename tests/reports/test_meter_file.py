@@ -155,11 +155,15 @@ def test_whole_column_decides_the_decimal_mark(read_text, texts, expected):
         ([-9_999_000] * 3, False),
         ([0] * 24, False),
         ([999_900] * 60, False),
+        ([9_999_000] * 23, False),
+        ([-1000] * 3, False),
+        ([1] * 24, False),
+        ([-1000, -700], True),
         ([0] * 12, True),
         ([40_000], True),
         ([200_000, 300_000] * 30, True),
     ],
-    ids=range(7),
+    ids=range(11),
 )
 def test_implausible_readings_become_missing(read_text, replaced_wh, is_plausible):
     readings = read_text(format_series([300, 400] * 10 + replaced_wh + [300]))
@@ -173,9 +177,17 @@ def test_idle_days_of_an_air_conditioner_are_measurements(read_text, running_wh)
     assert 1000 * read_text(format_series(expected_wh)).energy_kwh[0] == pytest.approx(expected_wh)
 
 
-def test_register_that_restarts_is_refused(read_text):
+def test_meter_in_another_unit_and_a_wrong_clock_do_not_affect_the_others(read_text):
+    rows = (f"\n{i},2026-07-14 {h}:00,{(1 + h % 2) * 1000 ** (i == 0)}" for i in range(30) for h in range(24))
+    readings = read_text("meter,start,kwh\n1,2099-01-01 00:00,1" + "".join(rows))
+    assert {index: len(values) for index, values in readings.implausible_kwh.items()} == {0: 24}
+    assert np.diff(readings.find_period()) == 24 * 3600
+
+
+@pytest.mark.parametrize("totals_kwh", [[*range(24)] * 2, 4000 + np.arange(48) // 8], ids=["reset", "slow"])
+def test_register_is_refused(read_text, totals_kwh):
     with pytest.raises(InputError, match="meter='a' almost only rise"):
-        read_text(format_series([*range(0, 24_000, 1000)] * 2))
+        read_text(format_series(1000 * np.array(totals_kwh)))
 
 
 @pytest.mark.parametrize("batch_row_count", [7, 10_000])

@@ -88,9 +88,9 @@ def _create_report(
 
     zone = load_time_zone(zone_name)
     readings = read_meter_file(path, zone_name, file_format)
-    end = readings.starts[-1] + readings.interval_seconds
+    start, end = readings.find_period()
     end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
-    experiment = find_experiment(rollout.history, readings.names, readings.starts[0], end)
+    experiment = find_experiment(rollout.history, readings.names, start, end)
     return create_report(readings, experiment, zone, rollout.calendar_config, rollout.calendar)
 
 

@@ -113,12 +113,12 @@ class _MeterFile:
         """Without a meter column, each row belongs to the last account that a title row above it names."""
         if "meter" in self.roles:
             return rows
-        if not (first := re.search(rf"(?m)^\W*{_ACCOUNT_LABEL}\W+([\w-]+)", self._header.title)):
+        if not (titles := re.findall(rf"(?m)^\W*{_ACCOUNT_LABEL}\W+([\w-]+)", self._header.title)):
             raise InputError(f"{self._header.path}: no meter column; set `columns` in the --format file")
         self.roles["meter"] = "meter"
         is_label = _match_rows(pl.nth(0) != "Electric usage", pl.nth(0), _ACCOUNT_LABEL)
         accounts = pl.when(is_label).then(pl.nth(1)).str.extract(r"([\w-]+)")
-        return rows.with_columns(meter=accounts.forward_fill().fill_null(first[1]))
+        return rows.with_columns(meter=accounts.forward_fill().fill_null(titles[-1]))
 
     def _add_codes(self, rows: pl.LazyFrame, unread_names: list[str], has_commas: bool) -> pl.LazyFrame:
         """Empty rows, title rows and repeated headers have no reading, and are removed."""

@@ -11,6 +11,14 @@ from fleetgrad.errors import InputError
 _MAX_HOUSE_KW = 50
 """A 200 A service at 240 V delivers 48 kW. Any meter may read this much."""
 _MAX_PEAK_TO_MEDIAN_RATIO = 50
+_MAX_METER_TO_FLEET_RATIO = 300
+"""Of a meter's peak to the median meter's. A meter in Wh among others in kWh has about 1,000."""
+_NEGATIVE_CODES = (-1, -9)
+"""These mark a missing reading, unless the meter has other negative readings."""
+_MIN_CHANGE_FRACTION = 0.9
+"""A meter whose readings change this often on other days is stuck if they are equal for a day."""
+_MIN_REPORTING_FRACTION = 0.05
+"""Of the meters. Fewer readings in an interval may all come from wrong clocks."""
 _MIN_SERIES_LENGTH = 20
 """This many readings show what kind of series a meter has."""
 _MIN_REGISTER_KW = 10
@@ -29,6 +37,12 @@ class MeterReadings:
     implausible_kwh: dict[int, FloatArray] = field(default_factory=dict)
     """The readings that `screen_readings` replaced with NaN, by meter index."""
 
+    def find_period(self) -> tuple[float, float]:
+        """Return the start and the end of the readings, without stray ones."""
+        counts = np.isfinite(self.energy_kwh).sum(axis=0, dtype=np.int32)
+        starts = self.starts[counts >= _MIN_REPORTING_FRACTION * counts.max()]
+        return starts[0], starts[-1] + self.interval_seconds
+
 
 def _refuse_other_series(readings: MeterReadings, is_present: BoolArray, maxima: FloatArray) -> None:
     """Refuse cumulative registers, and meters with longer intervals. Either would scale a meter's energy."""
@@ -37,7 +51,10 @@ def _refuse_other_series(readings: MeterReadings, is_present: BoolArray, maxima:
     for index in np.flatnonzero(is_register).tolist():
         steps = np.diff(readings.energy_kwh[index])
         rise_count, drop_count = int(np.count_nonzero(steps > 0)), int(np.count_nonzero(steps < 0))
-        is_register[index] = rise_count >= max(_MIN_SERIES_LENGTH, 10 * drop_count)
+        min_rise_count = max(_MIN_SERIES_LENGTH, 10 * drop_count)
+        if not drop_count and np.nansum(steps) < maxima[index] / 10:  # a large total, in whole kWh
+            min_rise_count = 3
+        is_register[index] = rise_count >= min_rise_count
     is_sparse = np.zeros(len(is_present), np.bool_)
     rows = is_present[has_gaps := ~is_present.all(axis=1)]
     has_adjacent_readings = (rows[:, 1:] & rows[:, :-1] & (np.diff(readings.starts) == seconds)).any(axis=1)
@@ -59,30 +76,51 @@ def _find_long_runs(values: FloatArray, min_length: int) -> BoolArray:
     return np.repeat(lengths >= min(min_length, max(len(values), 2)), lengths)
 
 
-def screen_readings(readings: MeterReadings) -> MeterReadings:
-    """Remove error codes and the zeros of meters that sent nothing. Overwrites `readings.energy_kwh`.
+def _find_implausible_readings(values: FloatArray, limit: float, day_length: int) -> BoolArray:
+    """`values` are one meter's readings, without the missing ones. Any meter may read up to `limit`."""
+    magnitudes, is_zero = np.abs(values), values == 0
+    is_constant, is_high = _find_long_runs(magnitudes, day_length), magnitudes > limit
+    others = values[~is_constant]
+    may_idle = np.count_nonzero(others == 0) > _MIN_IDLE_FRACTION * len(others)
+    may_repeat = len(others) < _MIN_SERIES_LENGTH or np.mean(np.diff(others) != 0) < _MIN_CHANGE_FRACTION
+    is_implausible: BoolArray = is_constant & (is_high | np.where(is_zero, not may_idle, not may_repeat))
+    # The largest value may be an error code in most of the readings.
+    if is_high.any() and len(lower := magnitudes[~is_zero & (magnitudes < magnitudes.max())]):
+        is_implausible |= is_high & (magnitudes > _MAX_PEAK_TO_MEDIAN_RATIO * np.median(lower))
+    if values.min() in _NEGATIVE_CODES and np.ptp(values[values < 0]) == 0:
+        is_implausible |= values < 0
+    return is_implausible
 
-    A reading above a house's limit is implausible if it is far above the meter's median, or constant for a
-    day. Zero is implausible if it lasts a day and is otherwise rare. No rule depends on a meter's arm.
+
+def _find_possibly_constant_meters(energies: FloatArray, day_length: int) -> BoolArray:
+    """A constant day includes four consecutive samples, which are equal or missing."""
+    is_change = np.abs(np.diff(energies[:, :: day_length // 4])) > 0
+    is_varying = (is_change[:, 2:] | is_change[:, 1:-1] | is_change[:, :-2]).all(axis=1)
+    return np.asarray(~(is_varying & is_change.any(axis=1)))
+
+
+def screen_readings(readings: MeterReadings) -> MeterReadings:
+    """Remove error codes, stuck readings and meters in another unit. Overwrites `readings.energy_kwh`.
+
+    docs/savings.md lists the rules. None depends on a meter's arm.
     """
     energies, implausible_kwh = readings.energy_kwh, {}
     maxima, minima = np.fmax.reduce(energies, axis=1), np.fmin.reduce(energies, axis=1)
-    _refuse_other_series(readings, is_present := np.isfinite(energies), maxima)
+    _refuse_other_series(readings, is_present := ~np.isnan(energies), maxima)
     limit = _MAX_HOUSE_KW * readings.interval_seconds / HOUR_SECONDS
-    day_length, is_high = round(DAY_SECONDS / readings.interval_seconds), np.fmax(maxima, -minima) > limit
-    for meter_index in np.flatnonzero(is_high | (minima <= 0)).tolist():
-        min_run_length = min(day_length, int(np.count_nonzero(is_present[meter_index])))
-        if not is_high[meter_index] and np.count_nonzero(energies[meter_index] == 0) < min_run_length:
+    usual_maximum = float(np.median(maxima[maxima > 0])) if (maxima > 0).any() else 0.0
+    fleet_limit = max(limit, _MAX_METER_TO_FLEET_RATIO * usual_maximum)
+    day_length = round(DAY_SECONDS / readings.interval_seconds)
+    is_suspect = (np.fmax(maxima, -minima) > limit) | np.isin(minima, _NEGATIVE_CODES)
+    for meter_index in np.flatnonzero(
+        is_suspect | _find_possibly_constant_meters(energies, day_length)
+    ).tolist():
+        values = energies[meter_index, is_present[meter_index]]
+        if not len(values):
             continue
-        indexes = np.flatnonzero(~np.isnan(energies[meter_index]))
-        magnitudes = np.abs(energies[meter_index, indexes])
-        is_abnormal = _find_long_runs(magnitudes, day_length)
-        is_zero = magnitudes == 0
-        if (is_zero & ~is_abnormal).sum() > _MIN_IDLE_FRACTION * (~is_abnormal).sum():
-            is_abnormal &= ~is_zero
-        if not is_zero.all():
-            is_abnormal |= magnitudes > _MAX_PEAK_TO_MEDIAN_RATIO * np.median(magnitudes[~is_zero])
-        if len(indexes := indexes[is_abnormal & (is_zero | (magnitudes > limit))]):
-            implausible_kwh[meter_index] = energies[meter_index, indexes]
-            energies[meter_index, indexes] = np.nan
+        is_implausible = _find_implausible_readings(values, limit, day_length)
+        is_implausible |= values.max(where=~is_implausible, initial=0) > fleet_limit
+        if is_implausible.any():
+            implausible_kwh[meter_index] = values[is_implausible]
+            energies[meter_index, is_present[meter_index]] = np.where(is_implausible, np.nan, values)
     return replace(readings, implausible_kwh=implausible_kwh)
