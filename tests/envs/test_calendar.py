@@ -266,6 +266,7 @@ def test_weather_averages_records_of_the_calendars_year(read_file):
     ("text", "message"),
     [
         ("", "the file is empty"),
+        (format_weather({2026: 30}).replace(",-7.0,", ",7.0,"), "longitude's time zone"),
         (format_weather({2024: 30, 2025: 20}), r"in 2026, but in each of \[2024, 2025\]"),
         (format_weather({2026: 30}, (1, 2)).replace("PERIODS,1,2", "PERIODS,1,1"), "2 records for month=7"),
     ],

@@ -24,7 +24,8 @@ def _find_time_zone(location: list[str]) -> float:
     """Return the ninth field, or the third after the station number if a comma in a name has shifted that."""
     station_index = next((i for i in (6, 7) if re.fullmatch(r" *\d{5,6} *", location[i])), 5)
     latitude, longitude, hours = map(float, location[station_index + 1 : station_index + 4])
-    if not (abs(latitude) <= 90 and abs(longitude) <= 360 and -12 <= hours <= 14 and hours % 0.25 == 0):
+    is_near_solar_time = hours * longitude == 0 or abs((hours - longitude / 15 + 12) % 24 - 12) <= 3.5
+    if not (abs(latitude) <= 90 and is_near_solar_time and -12 <= hours <= 14 and hours % 0.25 == 0):
         raise ValueError(location)
     return hours
 
@@ -42,7 +43,7 @@ class _WeatherFile:
         except (IndexError, ValueError, OverflowError) as error:
             raise InputError(
                 f"{path}: cannot read it as EPW weather: {'' if lines else 'the file is empty; '}expected "
-                "LOCATION on line 1, with the time zone in field 9, and DATA PERIODS on line 8"
+                "LOCATION on line 1, with its longitude's time zone in field 9, and DATA PERIODS on line 8"
             ) from error
         self._records: dict[tuple[int, int, int], dict[int, list[Row]]] = {}
         for line_number, fields in split_rows(path, lines, ",", _HEADER_LINE_COUNT + 1):
