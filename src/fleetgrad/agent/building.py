@@ -240,7 +240,9 @@ class BuildingController:
             return None
         if policy:
             plan = [getattr(today, name).tolist() for name in PLAN_RANGES]
-            if (inputs := (policy, today.sequence, today.is_heating, plan)) != self._checked_inputs:
+            missed_hour_count = np.isnan(today.is_policy[:hour]).sum()  # overridden, or without a call
+            inputs = policy, today.sequence, today.is_heating, plan, missed_hour_count
+            if inputs != self._checked_inputs:
                 self._check_result, self._checked_inputs = self._check_version(policy, today, hour), inputs
         is_heating = bool(today.is_heating)
         if not (policy and self._check_result):
