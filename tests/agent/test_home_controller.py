@@ -12,7 +12,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_inputs import convert_plan
-from fleetgrad.estimation.day_records import DayRecord
+from fleetgrad.estimation.day_records import DayRecord, estimate_override_weight
 from fleetgrad.estimation.outcome_check import is_underperforming
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.imitation import create_initial_coefficients
@@ -88,7 +88,10 @@ def test_recovery_from_an_override_follows_the_room_and_a_repeated_call_does_not
 
 
 @pytest.mark.parametrize("outdoor", [0, 33])
-def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_later(tmp_path, outdoor):
+def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_later(
+    tmp_path, monkeypatch, outdoor
+):
+    monkeypatch.setattr("fleetgrad.estimation.version_check._TRUSTED_DAY_COUNT", 1)
     parameters = BASIS.initial_parameters.copy()
     split_layers(BASIS.spec, parameters)[-1][-1] = 3
     controller = create_controller(
@@ -183,3 +186,11 @@ def test_recovery_starts_from_the_room_when_the_switch_returns_to_heat(tmp_path,
     controller.choose_setpoint(*arguments, 0, Readings(18, -5, 0), switch="off")
     setpoints = controller.choose_setpoint(*arguments, 1, Readings(18, -5, 0), switch="heat")
     assert setpoints.heating == pytest.approx(18.66)
+
+
+def test_override_weight_is_the_logged_rate_over_the_typical_one():
+    records, _ = create_records([1, 0, 1, 1])
+    records[0].is_policy[5:8] = np.nan  # hours without a call have no setpoints either
+    assert estimate_override_weight(records) == 0.25
+    records[0].setpoints[:] = 24
+    assert estimate_override_weight(records) == (1 + 10) / 4

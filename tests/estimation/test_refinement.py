@@ -4,9 +4,9 @@ import numpy as np
 
 from fleetgrad.estimation.building_model.baselines import plan_home_precooling
 from fleetgrad.estimation.building_model.days import HOURS
-from fleetgrad.estimation.building_model.fitting import create_nameplate_models
+from fleetgrad.estimation.building_model.fitting import create_nameplate_models, select_rows
 from fleetgrad.estimation.own_building import OwnBuildingTask
-from fleetgrad.estimation.refinement import MAX_ACTION_CHANGE, compute_action_gradients
+from fleetgrad.estimation.refinement import MAX_ACTION_CHANGE, compute_action_gradients, limit_season_peak
 from fleetgrad.estimation.version_check import TodayCheck, create_action_limits
 from tests.envs.test_homes import TASK
 
@@ -14,11 +14,13 @@ MEMBERS = np.arange(40)
 OFFSET_INDEXES = slice(11, 13)  # of the cooling and the heating offset in `FittedModels`
 
 
-def create_check(members=MEMBERS):
+def create_check(members=MEMBERS, logged_day_count=7):
     problem = TASK.create_problem("evaluation", members, members)
     nameplate, temperatures = problem.buildings.nameplate, problem.initial_state[0]
+    rows = np.arange(len(members)).repeat(logged_day_count)
+    log = select_rows(problem.days, rows)
     task = OwnBuildingTask(
-        nameplate, create_nameplate_models(nameplate), problem.days, temperatures, problem.reward
+        nameplate, create_nameplate_models(nameplate), log, temperatures[rows], problem.reward
     )
     return TodayCheck(task, problem.days, temperatures)
 
@@ -47,6 +49,11 @@ def test_refinement_gains_on_other_weather_and_is_the_same_on_a_device_as_in_a_b
     assert np.abs(refined.actions - proposal.actions).max() <= MAX_ACTION_CHANGE + 1e-12
     _, single = refine_schedule(create_check(MEMBERS[7:8]))
     np.testing.assert_allclose(single.actions, refined.actions[:, 7:8], atol=1e-6)
+
+
+def test_short_log_allows_only_small_changes():
+    proposal, refined = refine_schedule(create_check(logged_day_count=2))
+    np.testing.assert_allclose(np.abs(refined.actions - proposal.actions).max(), MAX_ACTION_CHANGE * 2 / 7)
 
 
 def test_refinement_keeps_past_actions_and_the_comfort_limits():
@@ -78,3 +85,32 @@ def test_candidate_far_below_a_thermostat_is_refused_although_refinement_could_r
         proposal.ratings < 2 * refine_schedule(check, lambda days: 0.4 + 0 * days.prices)[0].ratings - 1
     )
     assert is_harmful.sum() > 5 and np.isneginf(refined.ratings[is_harmful]).all()
+
+
+def test_peak_charge_tightens_only_near_the_peak_of_the_season():
+    problem = create_check(MEMBERS[:1]).days.problem
+    problem.peak_charge = np.full(4, 2.0), np.full(4, 5.0)
+    limit_season_peak(problem, np.array([10, 2.5, 2, 0]))
+    np.testing.assert_allclose(problem.peak_charge, [[2, 2, 1.8, 0.8], [5, 15, 15, 15]])
+
+
+def test_season_peak_is_that_of_the_hardest_logged_day_of_the_mode():
+    seeds = np.arange(20)
+    logged, task = TASK.create_problem("evaluation", 0 * seeds, seeds), create_check(MEMBERS[:1]).task
+
+    def estimate_peak(rows, is_heating):
+        days, temperatures = select_rows(logged.days, rows), logged.initial_state[0, rows]
+        own = replace(task, logged_days=days, midnight_temperatures=temperatures)
+        return own.estimate_season_peaks(np.array([is_heating])).item()
+
+    for is_heating in (False, True):
+        peaks = [estimate_peak([row], is_heating) for row in seeds[logged.days.is_heating == is_heating]]
+        assert estimate_peak(seeds, is_heating) == max(peaks) > min(peaks)
+
+
+def test_setback_is_deeper_if_the_occupants_do_not_override():
+    typical, tolerant = (
+        refine_schedule(replace(create_check(), override_weight=weight))[1] for weight in (1, 0)
+    )
+    is_event = create_check().today.events.is_active
+    assert tolerant.actions[is_event].mean() > typical.actions[is_event].mean() + 0.005

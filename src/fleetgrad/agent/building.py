@@ -28,7 +28,13 @@ from fleetgrad.estimation.building_inputs import (
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.population import Nameplate
-from fleetgrad.estimation.day_records import DISABLED_SETPOINT, DayRecord, create_days, stack_values
+from fleetgrad.estimation.day_records import (
+    DISABLED_SETPOINT,
+    DayRecord,
+    create_days,
+    estimate_override_weight,
+    stack_values,
+)
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.estimation.outcome_check import is_underperforming
 from fleetgrad.estimation.own_building import OwnBuildingTask, Reward
@@ -284,7 +290,8 @@ class BuildingController:
             best, self._best_policy = latest, None
         task, spec = self._get_task(latest), self._basis.spec
         parameters = [self._basis.reconstruct(policy.coefficients) for policy in (best, latest)]
-        check = TodayCheck(task, create_days([today]), today.start_temperatures[:1])
+        override_weight = estimate_override_weight(list(self._records))
+        check = TodayCheck(task, create_days([today]), today.start_temperatures[:1], override_weight)
         days = check.days
         own, edge = map(days.run_schedule, (self._schedule or self._rules.plan_own_actions, plan_band_edge))
         versions = [days.run_policy(spec, values) for values in parameters]

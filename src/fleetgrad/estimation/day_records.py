@@ -19,6 +19,7 @@ from fleetgrad.protocol.messages import DeviceFault
 DISABLED_SETPOINT = 100.0
 """In °C. The log has this cooling setpoint, or its negative for heating, while the switch excludes it."""
 _MAX_FILLED_HOUR_COUNT = 3
+_TYPICAL_OVERRIDE_RATE = 0.1  # per day
 
 
 def _create_missing_hours() -> FloatArray:
@@ -140,6 +141,14 @@ def _fill_gaps(values: FloatArray) -> FloatArray:
 def stack_values(records: Sequence[DayRecord], name: str) -> FloatArray:
     """Return the field `name` with one column per record."""
     return np.stack([np.array(getattr(record, name), np.float64) for record in records], axis=-1)
+
+
+def estimate_override_weight(records: Sequence[DayRecord]) -> float:
+    """Return how often the occupant took control, over a typical rate, which has the weight of one day."""
+    is_policy, setpoints = (stack_values(records, name).T.ravel() for name in ("is_policy", "setpoints"))
+    is_overridden = np.isnan(is_policy[np.isfinite(setpoints)])
+    override_count = int((np.diff(is_overridden, prepend=0) > 0).sum())
+    return (1 + override_count / _TYPICAL_OVERRIDE_RATE) / len(records)
 
 
 def create_days(records: Sequence[DayRecord]) -> Days:

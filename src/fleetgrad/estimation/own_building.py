@@ -8,7 +8,7 @@ from typing import ClassVar, NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.estimation.building_model import days
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.fitting import FittedModels, select_rows
@@ -85,6 +85,18 @@ class OwnBuildingTask:
         buildings = select_rows(self.models, building_indexes).create_parameters(nameplate)
         state = days.draw_initial_state(buildings, conditions, keys, 1.0, midnight_temperatures)
         return create_control_problem(buildings, conditions, state, self.reward)
+
+    def estimate_season_peaks(self, is_heating: BoolArray | None) -> FloatArray:
+        """Return the kW that each building's thermostat needs on its hardest logged day of that mode."""
+        building_count, logged = len(self.nameplate.floor_area), self.logged_days
+        rows = np.arange(building_count).repeat(len(self.midnight_temperatures) // building_count)
+        keys = derive_member_keys(0, "fleet", 0 * rows)
+        peaks = self.create_day_problem(
+            rows, logged, keys, self.midnight_temperatures
+        ).estimate_thermostat_peaks()
+        peaks = peaks * (logged.is_heating == select_rows(is_heating, rows))
+        season_peaks: FloatArray = peaks.reshape(building_count, -1).max(axis=1)
+        return season_peaks
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray

@@ -16,6 +16,23 @@ _FIRST_STEP_SIZE = 0.35 / SETPOINT_RANGE
 _ACTION_NOISE = 0.15 / SETPOINT_RANGE
 """Smooths the return, whose slope jumps wherever a stage starts or saturates."""
 _MOMENTUM_DECAY, _SQUARE_DECAY = 0.6, 0.9
+_SEASON_PEAK_RATIO, _SEASON_PEAK_PRICE_RATIO = 0.9, 3.0
+_HARD_DAY_RATIO = 0.8
+_MIN_THRESHOLD_SHARE = 0.4
+"""Of the reward's threshold, so that load can still move in a mild season."""
+
+
+def limit_season_peak(problem: ControlProblem, season_peaks: FloatArray) -> None:
+    """Tighten the peak charge of the rows whose threshold is near or above `season_peaks`, in kW.
+
+    The reward knows one day, and leaves a share of the rated power free. With oversized equipment, that share
+    exceeds what a thermostat draws in the whole season.
+    """
+    (thresholds, prices), limits = problem.peak_charge, _SEASON_PEAK_RATIO * season_peaks
+    problem.peak_charge = (
+        np.clip(limits, _MIN_THRESHOLD_SHARE * thresholds, thresholds),
+        np.where(thresholds > _HARD_DAY_RATIO * limits, _SEASON_PEAK_PRICE_RATIO * prices, prices),
+    )
 
 
 def compute_action_gradients(problem: ControlProblem, actions: FloatArray) -> FloatArray:
@@ -35,16 +52,20 @@ def compute_action_gradients(problem: ControlProblem, actions: FloatArray) -> Fl
 
 
 def refine_actions(
-    problem: ControlProblem, actions: FloatArray, min_actions: FloatArray, max_actions: FloatArray
+    problem: ControlProblem,
+    actions: FloatArray,
+    max_change: float,
+    min_actions: FloatArray,
+    max_actions: FloatArray,
 ) -> FloatArray:
-    """Return better actions within the limits and `MAX_ACTION_CHANGE`, by projected steps of Adam.
+    """Return better actions within the limits and `max_change`, by projected steps of Adam.
 
     Arrays have shape (24, buildings). Each building has the same number of adjacent rows in `problem`, and
     its result does not depend on the other buildings.
     """
     building_count, rng = actions.shape[1], np.random.default_rng(0)
     day_count = problem.initial_state.shape[1] // building_count
-    low, high = (np.clip(actions + sign * MAX_ACTION_CHANGE, min_actions, max_actions) for sign in (-1, 1))
+    low, high = (np.clip(actions + sign * max_change, min_actions, max_actions) for sign in (-1, 1))
     actions, momentum, squares = np.clip(actions, low, high), np.zeros_like(actions), np.zeros_like(actions)
     for step in range(_STEP_COUNT):
         noise = _ACTION_NOISE * rng.standard_normal((HOUR_COUNT, 1, day_count // 2))

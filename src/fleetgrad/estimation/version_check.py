@@ -17,6 +17,7 @@ from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedul
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, draw_forecast
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.fitting import select_rows
+from fleetgrad.estimation.building_model.home_problem import HomeProblem
 from fleetgrad.estimation.building_model.problem import (
     COMFORT_HALF_WIDTH,
     REFERENCE_FLOOR_AREA,
@@ -25,7 +26,7 @@ from fleetgrad.estimation.building_model.problem import (
 )
 from fleetgrad.estimation.hashing import derive_member_keys
 from fleetgrad.estimation.own_building import OwnBuildingTask
-from fleetgrad.estimation.refinement import refine_actions
+from fleetgrad.estimation.refinement import MAX_ACTION_CHANGE, limit_season_peak, refine_actions
 from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.policy.spec import PolicySpec
 
@@ -35,6 +36,10 @@ _TODAY_SEEDS, _GENERAL_SEEDS, _REFINEMENT_SEEDS = np.split(2**41 + np.arange(32)
 _OTHER_SEASON_SHARE = 0.33
 _RELATIVE_TOLERANCE = 0.03
 _TOLERATED_ENERGY = 0.5  # kWh per day and 150 m²
+_PREMIUM_WEIGHT = 0.5
+"""Of training's premium on heat that is stored at midnight. At 1, refinement overheats every cold evening."""
+_TRUSTED_DAY_COUNT = 7
+"""A model with a shorter log may change actions only by that share."""
 _MAX_REFINED_DEFICIT = 3.0
 """In tolerances below the band edge's rating. A worse version is refused, whatever refinement makes of it."""
 
@@ -119,6 +124,8 @@ class TodayCheck:
     task: OwnBuildingTask
     today: Days
     midnight_temperatures: FloatArray
+    override_weight: float = 1.0
+    """How likely a home's occupants are to override, relative to typical ones."""
 
     def _vary_weather(self, seeds: IntArray, copy_count: int = 1) -> ControlProblem:
         """Return a row per copy, building and seed, with weather within the forecast's error."""
@@ -126,7 +133,10 @@ class TodayCheck:
         keys = derive_member_keys(0, "fleet", np.resize(seeds, len(rows)))
         days = select_rows(self.today, rows)
         days = replace(days, weather=draw_forecast(days.forecast, keys))
-        return self.task.create_day_problem(rows, days, keys, self.midnight_temperatures[rows])
+        problem = self.task.create_day_problem(rows, days, keys, self.midnight_temperatures[rows])
+        if isinstance(problem, HomeProblem):
+            problem.premium_weight, problem.override_weight = _PREMIUM_WEIGHT, self.override_weight
+        return problem
 
     @cached_property
     def days(self) -> RatingDays:
@@ -144,9 +154,12 @@ class TodayCheck:
         if not self.task.nameplate.is_home:
             return list(proposals)
         count, actions = len(proposals), np.hstack([proposal.actions for proposal in proposals])
-        refined = refine_actions(
-            self._vary_weather(_REFINEMENT_SEEDS, count), actions, *np.tile(limits, count)
-        )
+        problem = self._vary_weather(_REFINEMENT_SEEDS, count)
+        season_peaks = self.task.estimate_season_peaks(self.today.is_heating)
+        limit_season_peak(problem, np.tile(season_peaks, count).repeat(len(_REFINEMENT_SEEDS)))
+        day_count = len(self.task.midnight_temperatures) // len(self.midnight_temperatures)
+        max_change = MAX_ACTION_CHANGE * min(day_count / _TRUSTED_DAY_COUNT, 1)
+        refined = refine_actions(problem, actions, max_change, *np.tile(limits, count))
         edge_ratings = self.days.run_schedule(plan_band_edge).ratings
         min_ratings = edge_ratings - _MAX_REFINED_DEFICIT * self.days.compute_tolerances(edge_ratings)
         results = map(self.days.run_actions, np.hsplit(refined, count))

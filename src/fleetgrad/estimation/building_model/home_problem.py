@@ -62,6 +62,8 @@ class HomeProblem(ControlProblem):
     """The last row of the state is the heating setpoint of the hour before."""
 
     model: HomeModel
+    premium_weight = override_weight = 1.0
+    """These scale the premium of `terminal_prices`, and `override_prices`. Set them before the first hour."""
 
     def __init__(
         self, buildings: BuildingParameters, days: Days, initial_state: FloatArray, reward: RewardWeights
@@ -96,9 +98,9 @@ class HomeProblem(ControlProblem):
         morning_cooling = np.minimum(_MORNING_LOAD_RATIO * self._thermostat_cooling[-1], -1e-9)
         slopes = self.model.compute_power_slopes(morning_cooling, HOUR_COUNT - 1) * self._is_heating
         premiums: FloatArray = self.reward.event_charge * shares * slopes * self.model.capacitances
-        return super().terminal_prices + premiums
+        return super().terminal_prices + self.premium_weight * premiums
 
-    def _estimate_thermostat_peaks(self) -> FloatArray:
+    def estimate_thermostat_peaks(self) -> FloatArray:
         """Simulate the heating. The steady state overstates it, because the droop delays the second stage."""
         edge, peaks = self.buildings.nameplate.preferred_temperature - COMFORT_HALF_WIDTH, np.zeros(1)
         state = self.initial_state.copy()
@@ -107,18 +109,18 @@ class HomeProblem(ControlProblem):
             state, outputs = self.model.run_hour(hour, state, edge + np.inf, edge)
             peaks = np.maximum(peaks, self.model.compute_stage_power(hour, *outputs))
         return np.maximum(
-            _HEATING_PEAK_RATIO * peaks, super()._estimate_thermostat_peaks() * ~self._is_heating
+            _HEATING_PEAK_RATIO * peaks, super().estimate_thermostat_peaks() * ~self._is_heating
         )
 
     @cached_property
-    def _override_prices(self) -> FloatArray:
+    def override_prices(self) -> FloatArray:
         """The expected cost of overrides per K² beyond `_TOLERATED_EXCESS`. Each is an hour at full power."""
         (thresholds, peak_prices), model = self.peak_charge, self.model
         power = model.compute_power(
             np.where(self._is_heating, -model.heater.total_limit, model.cooling_limit)
         )
         costs = self.power_prices * power + peak_prices * np.maximum(power - thresholds, 0) ** 2
-        prices: FloatArray = _OVERRIDE_RATE * self.occupied_hours * costs
+        prices: FloatArray = self.override_weight * _OVERRIDE_RATE * self.occupied_hours * costs
         return prices
 
     def choose_setpoints(self, state: FloatArray, actions: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -152,7 +154,7 @@ class HomeProblem(ControlProblem):
         )
         next_state = np.concatenate([temperatures, setpoints[1][None]])
         transition = self._price_stages(hour, next_state, outputs, violations, discomfort)
-        override_costs = self._override_prices[hour] * np.maximum(high - _TOLERATED_EXCESS, 0) ** 2
+        override_costs = self.override_prices[hour] * np.maximum(high - _TOLERATED_EXCESS, 0) ** 2
         return transition._replace(reward=transition.reward - override_costs)
 
     def _price_stages(
@@ -191,7 +193,7 @@ class HomeProblem(ControlProblem):
             hour, transition, (high - low) / (2 * self.model.home.swing), reward_gradients, carried_gradients
         )
         preferred = self.buildings.nameplate.preferred_temperature
-        override_slopes = 2 * self._override_prices[hour] * np.maximum(high - _TOLERATED_EXCESS, 0)
+        override_slopes = 2 * self.override_prices[hour] * np.maximum(high - _TOLERATED_EXCESS, 0)
         gradients[0] -= reward_gradients * override_slopes * np.sign(transition.state[0] - preferred)
         # Each stage's gradient is per K by which its output moves the indoor temperature.
         response = model.cooling_response[0]

@@ -135,7 +135,7 @@ class ControlProblem:
         prices: FloatArray = EXCESS_DISCOMFORT_ENERGY * size * price
         return prices
 
-    def _estimate_thermostat_peaks(self) -> FloatArray:
+    def estimate_thermostat_peaks(self) -> FloatArray:
         signs = self.days.load_signs
         steady_power = self.model.compute_power(signs * np.maximum(signs * self._thermostat_cooling, 0))
         peaks: FloatArray = _PEAK_THRESHOLD_RATIO * steady_power.max(axis=0)
@@ -153,7 +153,7 @@ class ControlProblem:
         if nameplate.heating_capacity is not None and nameplate.backup_capacity is not None:
             heating_power = nameplate.heating_capacity / RATED_EFFICIENCY + nameplate.backup_capacity
             rated_power = np.where((signs < 0) & (heating_power > 0), heating_power, rated_power)
-        thresholds = np.maximum(self._estimate_thermostat_peaks(), FREE_POWER_RATIO * rated_power)
+        thresholds = np.maximum(self.estimate_thermostat_peaks(), FREE_POWER_RATIO * rated_power)
         return thresholds, self.reward.peak_charge / rated_power
 
     def advance_hour(
