@@ -12,6 +12,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
 from fleetgrad.estimation.building_model.fitting import create_nameplate_models
 from fleetgrad.reports.buildings import ControllerTrace
+from fleetgrad.reports.fleet_load import continue_problem
 
 INDEXES = np.arange(400)
 
@@ -70,6 +71,45 @@ def test_step_of_the_setpoint_starts_the_resistance_heater_and_a_limited_recover
     assert rows.sum() > 10
     assert stepped.min() > 0
     assert limited.max() == 0
+
+
+@pytest.mark.parametrize("population", ["fleet", "simulator"])
+def test_peak_threshold_follows_a_thermostat_and_not_the_state_of_the_day_before(population):
+    problem = create_winter_problem(population, day=358)  # the temperature falls until midnight
+    transitions = problem.run_schedule(np.full((24, 1), 0.4))
+    ratios = problem.peak_charge[0] / np.maximum(
+        ControllerTrace(problem, transitions).power.max(axis=0), 1e-9
+    )
+    assert np.median(ratios[problem.buildings.nameplate.backup_capacity > 0]) == pytest.approx(0.75, abs=0.03)
+    setback = problem.run_schedule(np.full((24, 1), 0.7))
+    continued = continue_problem(create_winter_problem(population, day=358), setback)
+    np.testing.assert_array_equal(continued.peak_charge, problem.peak_charge)
+
+
+def test_heat_at_midnight_has_the_nights_price_and_a_premium_before_a_cold_night():
+    cold, mild = (create_winter_problem(day=day) for day in (35, 89))
+    nameplate = cold.buildings.nameplate
+    rows = (nameplate.backup_capacity > 0) & (nameplate.heating_capacity == 0) & mild.days.is_heating
+    assert (cold.days.prices[0] > cold.days.prices.min(axis=0))[rows].any()
+    for problem, premium in ((cold, 0.15 * cold.reward.event_charge), (mild, 0)):
+        prices, capacitances = problem.days.prices[0, rows], problem.model.capacitances[0, rows]
+        np.testing.assert_allclose(problem.stored_heat_price[rows], -prices)
+        np.testing.assert_allclose(problem.terminal_prices[0, rows], -(prices + premium) * capacitances)
+
+
+def test_model_expects_overrides_only_in_a_deep_setback_of_an_occupied_home():
+    task = load_task("environment.reward.discomfort_weight=0", "environment.reward.peak_charge=0")
+    problem = task.create_problem("simulator", INDEXES, INDEXES, np.full(len(INDEXES), 10))
+    nameplate, costs = problem.buildings.nameplate, []
+    for setback in (1.5, 5):
+        state = np.tile(nameplate.preferred_temperature - setback, (3, 1))
+        transition = problem.advance_hour(12, state, np.array([setback / 5]))
+        costs.append(-transition.reward - problem.power_prices[12] * transition.power)
+    is_cold = transition.state[0] < nameplate.preferred_temperature - 3.5
+    rows = (nameplate.backup_capacity > 0) & problem.days.is_heating & is_cold
+    assert rows.sum() > 50
+    assert not costs[0][rows].any()
+    np.testing.assert_array_equal(costs[1][rows] > 0, problem.occupied_hours[12, rows] > 0)
 
 
 def test_each_kind_of_equipment_uses_its_own_energy():

@@ -9,7 +9,7 @@ from fleetgrad.agent.thermostat import OVERRIDE_RANGE, Origin
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import Days
-from fleetgrad.estimation.building_model.home_problem import compute_max_ramp_setpoints, limit_recovery
+from fleetgrad.estimation.building_model.home_problem import limit_recovery
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import (
     COMFORT_HALF_WIDTH,
@@ -93,12 +93,7 @@ class SetpointRules:
             previous_setpoint = indoor_temperature
         if math.isnan(previous_setpoint):
             previous_setpoint = self._preferred - COMFORT_HALF_WIDTH * (setpoints.origin != "fallback")
-        max_ramp_setpoint = (
-            math.inf if setpoints.origin == "fallback" else compute_max_ramp_setpoints(self._nameplate).item()
-        )
-        values = np.array(
-            [[setpoints.heating], [previous_setpoint], [indoor_temperature], [max_ramp_setpoint]]
-        )
+        values = np.array([[setpoints.heating], [previous_setpoint], [indoor_temperature]])
         return setpoints._replace(
             heating=max(limit_recovery(self._nameplate, *values).item(), self._min_setpoint)
         )

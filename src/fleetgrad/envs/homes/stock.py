@@ -40,9 +40,24 @@ _HOME_RANGES: Ranges = {
     "ground_conductance": (0, 0.5),  # W/K per m² of floor
     "droop_share": (0.35, 0.9),  # the mean K below the setpoint while the second stage cycles, over the droop
     "dual_fuel_probability": (0.1, 0.4),  # of a heat pump in a home with a furnace
+    "daytime_routine_probability": (0.75, 0.75),  # of a home that is vacant in working hours or never
+    "work_start_hour": (6, 10),
+    "work_hours": (5.5, 11.5),
 }
+_COMMUTER_SHARE = 0.55  # of the homes with a daytime routine
 _MIN_ONLY_STAGE_DIFFERENCE = 40.0  # K that a heater without a heat pump can maintain
 _EQUIPMENT_STREAM = 15
+
+
+def _draw_vacancy(values: dict[str, FloatArray], keys: Keys) -> tuple[FloatArray, FloatArray]:
+    """Return the start hour and the duration. Without a daytime routine, they are those of any building."""
+    routine_chances, commuter_chances = (draw_uniform(keys, 2, _EQUIPMENT_STREAM + 2) + 1) / 2
+    start_hours, durations = np.where(
+        routine_chances < values["daytime_routine_probability"],
+        (values["work_start_hour"], values["work_hours"] * (commuter_chances < _COMMUTER_SHARE)),
+        (values["vacancy_start_hour"], values["vacancy_hours"]),
+    )
+    return start_hours % 24, durations
 
 
 class HomeStock(BuildingStock):
@@ -88,4 +103,5 @@ class HomeStock(BuildingStock):
             cosine_gain=zeros,
             swing=values["temperature_swing"],
         )
-        return replace(buildings, home=home)
+        start_hours, durations = _draw_vacancy(values, member_keys)
+        return replace(buildings, home=home, vacancy_start_hour=start_hours, vacancy_hours=durations)

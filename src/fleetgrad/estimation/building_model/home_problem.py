@@ -1,6 +1,5 @@
 """The control problem of homes: staged equipment, fuel, temperature swings and a limit on recovery."""
 
-import copy
 from functools import cached_property
 
 import numpy as np
@@ -22,38 +21,24 @@ from fleetgrad.estimation.building_model.thermal import ThermalModel
 
 _RECOVERY_DROOP_SHARE = 0.6
 _MIN_RECOVERY_RATE = 0.3  # K per hour
-_HEATING_PEAK_RATIO = 0.9
+_HEATING_PEAK_RATIO = 0.75
 """Of a thermostat's peak. It is below 1 because a quadratic charge does not deter a small excess."""
 _TOLERATED_EXCESS = 1.5  # K beyond the comfort band, at which occupants begin to override
-_OVERRIDE_RATE = 0.02  # per occupied hour and K² beyond that
+_OVERRIDE_RATE = 0.015  # per occupied hour and K² beyond that
 _MORNING_EVENT_SHARE, _COLD_NIGHT_RANGE = 0.15, (-6.0, 2.0)
 """The share of midnight's stored heat that replaces event load falls to 0 across these °C outdoors."""
 _MORNING_LOAD_RATIO = 1.25  # over the heat demand at midnight
 
 
-def compute_max_ramp_setpoints(nameplate: Nameplate) -> FloatArray:
-    """Return the setpoints at which a resistance heater holds the room at the comfort band's edge."""
-    assert nameplate.backup_droop is not None
-    offsets: FloatArray = np.maximum(COMFORT_HALF_WIDTH - nameplate.backup_droop, 0)
-    return nameplate.preferred_temperature - offsets
-
-
 def limit_recovery(
-    nameplate: Nameplate,
-    setpoints: FloatArray,
-    previous_setpoints: FloatArray,
-    temperatures: FloatArray,
-    max_ramp_setpoints: FloatArray,
+    nameplate: Nameplate, setpoints: FloatArray, previous_setpoints: FloatArray, temperatures: FloatArray
 ) -> FloatArray:
     """Return heating `setpoints` that rise slowly enough for the heat pump, without its resistance heater.
 
-    A setpoint stays within the droop of the indoor temperature, or else rises at `_MIN_RECOVERY_RATE` up to
-    `max_ramp_setpoints`. With those of `compute_max_ramp_setpoints`, only the heat pump pre-heats.
+    A setpoint stays within the droop of the indoor temperature, or else rises at `_MIN_RECOVERY_RATE`.
     """
     assert nameplate.backup_droop is not None
-    ramp = np.maximum(
-        previous_setpoints, np.minimum(previous_setpoints + _MIN_RECOVERY_RATE, max_ramp_setpoints)
-    )
+    ramp = previous_setpoints + _MIN_RECOVERY_RATE
     limits = np.fmax(temperatures + _RECOVERY_DROOP_SHARE * nameplate.backup_droop, ramp)
     return np.where(nameplate.has_staged_backup, np.fmin(setpoints, limits), setpoints)
 
@@ -72,9 +57,10 @@ class HomeProblem(ControlProblem):
         assert nameplate.fuel_price is not None and nameplate.furnace_capacity is not None
         assert days.is_heating is not None
         self._is_heating, has_furnace = days.is_heating, nameplate.furnace_capacity > 0
-        self._max_ramp_setpoints = compute_max_ramp_setpoints(nameplate)
         lower_edge = nameplate.preferred_temperature - COMFORT_HALF_WIDTH
         super().__init__(buildings, days, np.vstack([initial_state, lower_edge]), reward)
+        self._thermostat_state = state = self.initial_state.copy()
+        state[: len(self.model.capacitances)] += (lower_edge - state[0]) * self._is_heating
         self._fuel_prices = nameplate.fuel_price * has_furnace
         self._can_cool, self._can_heat = nameplate.cooling_capacity > 0, self.model.heater.total_limit[0] > 0
         is_fuel_marginal = has_furnace & (
@@ -103,8 +89,7 @@ class HomeProblem(ControlProblem):
     def estimate_thermostat_peaks(self) -> FloatArray:
         """Simulate the heating. The steady state overstates it, because the droop delays the second stage."""
         edge, peaks = self.buildings.nameplate.preferred_temperature - COMFORT_HALF_WIDTH, np.zeros(1)
-        state = self.initial_state.copy()
-        state[: len(self.model.capacitances)] += (edge - state[0]) * self._is_heating
+        state = self._thermostat_state
         for hour in range(HOUR_COUNT):
             state, outputs = self.model.run_hour(hour, state, edge + np.inf, edge)
             peaks = np.maximum(peaks, self.model.compute_stage_power(hour, *outputs))
@@ -128,7 +113,7 @@ class HomeProblem(ControlProblem):
         nameplate = self.buildings.nameplate
         cooling, heating = compute_setpoints(nameplate.preferred_temperature, self._is_heating, actions)
         assert heating is not None
-        return cooling, limit_recovery(nameplate, heating, state[-1], state[0], self._max_ramp_setpoints)
+        return cooling, limit_recovery(nameplate, heating, state[-1], state[0])
 
     def compute_excess(self, temperatures: FloatArray) -> FloatArray:
         """Return the K beyond the comfort band. A side for which the home has no equipment does not count."""
@@ -216,10 +201,8 @@ class HomeProblem(ControlProblem):
         gradients[0] += cooler_gradients - pump_gradients - second_gradients + start_gradients
         np.add(model.transition[0] * gradients[0], model.transition[1] * gradients[1], out=gradients)
         is_limited = heating_setpoints != compute_setpoints(preferred, self._is_heating, actions)[1]
-        is_ramp = is_limited & (
-            (heating_setpoints == state[-1] + _MIN_RECOVERY_RATE) | (heating_setpoints == state[-1])
-        )
-        follows_room = is_limited & ~is_ramp & (heating_setpoints != self._max_ramp_setpoints)
+        is_ramp = is_limited & (heating_setpoints == state[-1] + _MIN_RECOVERY_RATE)
+        follows_room = is_limited & ~is_ramp
         gradients[0] += setpoint_gradients * follows_room - start_gradients
         carried_gradients[2] = setpoint_gradients * is_ramp
         cooling_slopes, heating_slopes = (
@@ -231,15 +214,10 @@ class HomeProblem(ControlProblem):
         return action_gradients
 
     def run_schedule(self, actions: FloatArray) -> list[Transition]:
-        """A thermostat ramps up to its setpoint even if that lies inside the comfort band."""
-        problem, preferred = copy.copy(self), self.buildings.nameplate.preferred_temperature
-        problem._max_ramp_setpoints = np.maximum(
-            self._max_ramp_setpoints, preferred - SETPOINT_RANGE * actions.max(axis=0)
-        )
-        transitions = [problem.advance_hour(0, self.initial_state, actions[0])]
+        transitions = [self.advance_hour(0, self.initial_state, actions[0])]
         for hour, hour_actions in enumerate(actions[1:], 1):
             previous = transitions[-1]
-            transitions.append(problem.advance_hour(hour, previous.state, hour_actions, previous.discomfort))
+            transitions.append(self.advance_hour(hour, previous.state, hour_actions, previous.discomfort))
         return transitions
 
 
