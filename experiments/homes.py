@@ -52,7 +52,9 @@ class ControlledHomes:
 
     def create_problem(self, day):
         days = np.full(len(self._members), day)
-        return self._task.create_problem("evaluation", self._members, days, days)
+        problem = self._task.create_problem("evaluation", self._members, days, days)
+        problem.terminal_prices = 0 * problem.terminal_prices  # the next day pays for missing heat
+        return problem
 
     def run_day(self, policy):
         problem, transitions = self.create_problem(self._day), []
