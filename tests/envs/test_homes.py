@@ -80,7 +80,7 @@ def test_peak_threshold_follows_a_thermostat_and_not_the_state_of_the_day_before
     ratios = problem.peak_charge[0] / np.maximum(
         ControllerTrace(problem, transitions).power.max(axis=0), 1e-9
     )
-    assert np.median(ratios[problem.buildings.nameplate.backup_capacity > 0]) == pytest.approx(0.75, abs=0.03)
+    assert np.median(ratios[problem.buildings.nameplate.backup_capacity > 0]) == pytest.approx(0.7, abs=0.03)
     setback = problem.run_schedule(np.full((24, 1), 0.7))
     continued = continue_problem(create_winter_problem(population, day=358), setback)
     np.testing.assert_array_equal(continued.peak_charge, problem.peak_charge)
@@ -91,7 +91,7 @@ def test_heat_at_midnight_has_the_nights_price_and_a_premium_before_a_cold_night
     nameplate = cold.buildings.nameplate
     rows = (nameplate.backup_capacity > 0) & (nameplate.heating_capacity == 0) & mild.days.is_heating
     assert (cold.days.prices[0] > cold.days.prices.min(axis=0))[rows].any()
-    for problem, premium in ((cold, 0.15 * cold.reward.event_charge), (mild, 0)):
+    for problem, premium in ((cold, 0.1 * cold.reward.event_charge), (mild, 0)):
         prices, capacitances = problem.days.prices[0, rows], problem.model.capacitances[0, rows]
         np.testing.assert_allclose(problem.stored_heat_price[rows], -prices)
         np.testing.assert_allclose(problem.terminal_prices[0, rows], -(prices + premium) * capacitances)

@@ -51,7 +51,7 @@ TUNED_HOME_SCHEDULES = (
     PrecoolingSchedule(0.27, 0.19, 0.39, 0.125, 0.44, 0.625, 0.29, 0.2, 0.27, 3, 12, 5, 10),
     PrecoolingSchedule(0.34, 0.32, 0.42, 0.44, 0.39, 0.5, 0.23, 0.24, 0.225, 3, 6, 9, 16),
 )
-"""The same for the training days of scenarios/homes.toml."""
+"""The same for the training days of scenarios/homes.toml, with event_charge=1 and peak_charge=12."""
 _GRADUAL_SCHEDULE = PrecoolingSchedule(0.4, 0.1, 0.4, 0.4, 0.45, 0.65, 0.1, 0.1, 0.3, 2, 8, 2, 8)
 """Where tuning starts under a peak charge. The default start ends in a worse local optimum there."""
 

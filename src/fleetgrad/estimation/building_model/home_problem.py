@@ -10,7 +10,6 @@ from fleetgrad.estimation.building_model.home_thermal import HomeModel, create_m
 from fleetgrad.estimation.building_model.population import BuildingParameters, Nameplate
 from fleetgrad.estimation.building_model.problem import (
     COMFORT_HALF_WIDTH,
-    SETPOINT_RANGE,
     ControlProblem,
     RewardWeights,
     Transition,
@@ -21,11 +20,11 @@ from fleetgrad.estimation.building_model.thermal import ThermalModel
 
 _RECOVERY_DROOP_SHARE = 0.6
 _MIN_RECOVERY_RATE = 0.3  # K per hour
-_HEATING_PEAK_RATIO = 0.75
+_HEATING_PEAK_RATIO = 0.7
 """Of a thermostat's peak. It is below 1 because a quadratic charge does not deter a small excess."""
-_TOLERATED_EXCESS = 1.5  # K beyond the comfort band, at which occupants begin to override
-_OVERRIDE_RATE = 0.015  # per occupied hour and K² beyond that
-_MORNING_EVENT_SHARE, _COLD_NIGHT_RANGE = 0.15, (-6.0, 2.0)
+_TOLERATED_EXCESS = 1.0  # K beyond the comfort band, at which occupants begin to override
+_OVERRIDE_RATE = 0.008  # per occupied hour and K² beyond that
+_MORNING_EVENT_SHARE, _COLD_NIGHT_RANGE = 0.1, (-6.0, 2.0)
 """The share of midnight's stored heat that replaces event load falls to 0 across these °C outdoors."""
 _MORNING_LOAD_RATIO = 1.25  # over the heat demand at midnight
 
