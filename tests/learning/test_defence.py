@@ -7,7 +7,7 @@ from fleetgrad.arrays import compute_row_norms
 from fleetgrad.bench.aggregate import run_aggregate_benchmark
 from fleetgrad.learning.defence.aggregate import MAX_SAMPLE_COUNT, WeightingBasis, aggregate_rows
 from fleetgrad.learning.defence.concentration import compute_norm_bound
-from fleetgrad.learning.defence.covariance import RIDGE
+from fleetgrad.learning.defence.covariance import RIDGE, Covariance
 from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.drift import compute_drift_weights
 from fleetgrad.learning.defence.influence import (
@@ -276,3 +276,12 @@ def test_loose_adversary_bound_does_not_hide_a_coalition_in_a_large_round():
     )
     assert expected[:32].mean() < 0.5
     np.testing.assert_array_equal(weights, expected)
+
+
+def test_weighted_covariance_shrinks_like_that_of_the_weighted_rows():
+    rng = np.random.default_rng(0)
+    rows, weights, vector = rng.standard_normal((40, 9)), rng.random(40), rng.standard_normal(9)
+    deviations = weights[:, None] * (rows - np.average(rows, 0, weights))
+    expected = np.linalg.solve(np.eye(9) + deviations.T @ deviations / 40 / 0.3, vector)
+    covariance = Covariance(rows - rows.mean(axis=0)).apply_weights(weights)
+    np.testing.assert_allclose(covariance.shrink_vector(vector, 0.3), expected)

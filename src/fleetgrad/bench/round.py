@@ -7,9 +7,7 @@ import numpy as np
 
 from fleetgrad.bench.load_study.experiment import create_load_scenario, measure_load
 from fleetgrad.coordinator.manifest import decode_manifest_table
-
-_AGENTS_PER_GENERATOR = 3000
-"""A generator opens its acknowledgements one after another, which takes about 60 ms for this many."""
+from fleetgrad.errors import InputError
 
 
 def run_round_benchmark(
@@ -19,8 +17,14 @@ def run_round_benchmark(
     replicas: int = 3,
     cores_per_replica: int = 2,
     gateway_workers: int = 1,
+    agents_per_generator: int = 3000,
 ) -> dict[str, Any]:
-    """Submit precomputed gradients, 20% from colluders. A round must outlast the step's preparation."""
+    """Submit precomputed gradients, 20% from colluders. A round must outlast the step's preparation.
+
+    A generator process opens its agents' acknowledgements one after another, which is part of the time.
+    """
+    if agents_per_generator < 1:
+        raise InputError(f"agents_per_generator={agents_per_generator} must be at least 1")
     measurement = measure_load(
         create_load_scenario(submissions, 1, round_seconds),
         submissions / round_seconds,
@@ -29,7 +33,7 @@ def run_round_benchmark(
         gateway_worker_count=gateway_workers,
         core_count=replicas * cores_per_replica,
         shares_cores=False,
-        min_generator_count=math.ceil(submissions / _AGENTS_PER_GENERATOR),
+        min_generator_count=math.ceil(submissions / agents_per_generator),
     )
     delays = [
         ack.unix_time - item.close_unix_time for item in measurement.rounds for ack in item.acknowledgements

@@ -52,8 +52,7 @@ def aggregate_rows(
     if len(indexes) == 0:
         return Aggregate(scales @ rows, scales @ rows, coalition_weights, drift_weights)
     sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
-    deviations = np.empty((len(sample), rows.shape[1]), rows.dtype)
-    center, covariance = _estimate_covariance(rows, scales, sample, coalition_weights, deviations)
+    center, covariance = _estimate_covariance(rows, scales, sample)
     if weighting_basis is not None:
         projections = rows @ weighting_basis.displacements.T * scales[:, None]
         drift_weights[indexes] = compute_drift_weights(
@@ -72,26 +71,26 @@ def aggregate_rows(
             )
             coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
         if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
-            _, covariance = _estimate_covariance(rows, scales, sample, coalition_weights, deviations)
+            covariance = covariance.apply_weights(coalition_weights[sample])
     weights = coalition_weights * drift_weights
     mean = (weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows
     return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, drift_weights)
 
 
 def _estimate_covariance(
-    rows: FloatArray, scales: FloatArray, sample: IntArray, weights: FloatArray, deviations: FloatArray
+    rows: FloatArray, scales: FloatArray, sample: IntArray
 ) -> tuple[FloatArray, Covariance]:
-    """Return the sampled rows' weighted mean and covariance, which overwrites and keeps `deviations`."""
+    """Return the sampled rows' mean and covariance."""
+    deviations = np.empty((len(sample), rows.shape[1]), rows.dtype)
 
     def scale_chunk(chunk: slice) -> None:
         np.multiply(rows[sample[chunk]], scales[sample[chunk], None], out=deviations[chunk])
 
     def center_chunk(chunk: slice) -> None:
         deviations[chunk] -= center
-        deviations[chunk] *= weights[sample[chunk], None]
 
     process_row_chunks(scale_chunk, *deviations.shape)
-    center = weights[sample] @ deviations / weights[sample].sum()
+    center = np.ones(len(sample), rows.dtype) @ deviations / len(sample)
     process_row_chunks(center_chunk, *deviations.shape)
     return center, Covariance(deviations)
 
