@@ -51,8 +51,11 @@ STEPS = {
     "polars": "import polars; polars.read_csv({path!r}, **{options})",
     "reader": """
 from pathlib import Path
-from fleetgrad.reports.rollout.meter_file import MeterFormat, read_meter_file
-read_meter_file(Path({path!r}), "UTC", MeterFormat())""",
+from fleetgrad.reports.rollout.workers import run_in_child_process
+def read_file():
+    from fleetgrad.reports.rollout.meter_file import MeterFormat, read_meter_file
+    read_meter_file(Path({path!r}), "UTC", MeterFormat())
+run_in_child_process(read_file)""",
     "report": """
 from types import SimpleNamespace
 from fleetgrad.cli.output import create_application

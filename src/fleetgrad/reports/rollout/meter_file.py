@@ -23,12 +23,12 @@ from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.meter_format import METER_SCHEMA, MeterFormat, complete_format, create_units
 from fleetgrad.reports.rollout.readings import MeterReadings, screen_readings
-from fleetgrad.reports.rollout.workers import map_in_threads
+from fleetgrad.reports.rollout.workers import iterate_in_threads, map_in_threads
 
 MAX_FILE_BYTES = 16 * 2**30
 MAX_READING_COUNT = 2**29
 """Meters times intervals."""
-BATCH_ROW_COUNT = 2**17
+BATCH_ROW_COUNT = 2**18
 _GROUPS = {"#meter": ["meter"], "#time": list(TIME_PATTERNS), "#unit": ["unit", "direction"]}
 """The roles that share a code. The names of derived columns start with `#`."""
 _ACCOUNT_LABEL = "(?i:Account Number)"
@@ -37,7 +37,7 @@ _ACCOUNT_LABEL = "(?i:Account Number)"
 
 def _encode_texts(*texts: pl.Expr) -> pl.Expr:
     """Number the distinct rows of `texts`. A 64-bit hash is several times faster than concatenation."""
-    hashes = reduce(lambda key, text: key.hash() ^ text.hash(), texts, pl.lit(0))
+    hashes = reduce(lambda key, text: key.hash() ^ text.hash(), texts or [pl.lit(0)])
     key = texts[0].fill_null("") if len(texts) == 1 else hashes.cast(pl.String)
     return key.cast(pl.Categorical(pl.Categories.random())).to_physical()
 
@@ -89,10 +89,14 @@ class _MeterFile:
         rows = self._add_accounts(rows).with_row_index("#line", line_count + 1)
         has_commas = self._header.delimiter != "," or '"' in "".join(lines[line_count:])  # affects only speed
         self.rows = self._add_codes(rows, unread, has_commas)
-        self._first_rows, self.batches = self.rows.clear().collect(), list[pl.DataFrame]()
+        self._codes, self.batches, first_rows = dict[str, NDArray[Any]](), list[pl.DataFrame](), []
         try:
-            for batch in filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT)):
-                self._add_batch(batch)
+            batches = filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT))
+            for new_rows, batch in iterate_in_threads(self._split_batch, batches):
+                for name in batch.columns:
+                    self._codes[name] = np.append(self._codes.get(name, new_rows[name]), new_rows[name])
+                first_rows.append(new_rows)
+                self.batches.append(batch)
         except pl.exceptions.PolarsError as error:
             cause = str(error).splitlines()[0][:200]
             raise InputError(f"{path}: expected UTF-8, and quotes around whole values ({cause})") from error
@@ -101,6 +105,7 @@ class _MeterFile:
                 texts = rows.select(pl.col(normalize_name(header)).unique().fill_null("").str.strip_chars())
                 find_value(path, header, texts.collect().to_series().to_list(), value)
             raise InputError(f"{path}: no rows below the header have a reading")
+        self._first_rows = pl.concat(first_rows, rechunk=True)
         for line_number in self._first_rows.filter("#extra")["#line"]:
             raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
         texts_by_name = {name: self.create_table(name).columns[name] for name in unread}
@@ -136,15 +141,19 @@ class _MeterFile:
         rows = rows.with_columns(code.alias(f"#{key} code") for key, code in codes.items())
         return rows.with_columns(pl.col("#extra").str.contains(r"\S"))
 
-    def _add_batch(self, batch: pl.DataFrame) -> None:
-        """Keep the texts of only the rows that have a new code, or more fields than the header."""
-        kept_rows = [batch["#extra"].arg_true().head(1).to_numpy()]
-        for column in batch.select("^#.* code$"):
-            codes, known_codes = column.to_numpy(), self._first_rows[column.name]
-            rows = np.flatnonzero((np.bincount(known_codes, minlength=codes.max() + 1) == 0).take(codes))
-            kept_rows.append(rows[np.unique(codes[rows], return_index=True)[1]])
-        self._first_rows.vstack(batch[np.unique(np.concatenate(kept_rows))], in_place=True)
-        self.batches.append(pl.DataFrame([column.shrink_dtype() for column in batch.select("^#.* .*$")]))
+    def _split_batch(self, batch: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
+        """Return the rows with a new code or an extra field, and all rows without their texts."""
+        is_kept = batch["#extra"].fill_null(False).to_numpy(writable=True)
+        numbers = {column.name: column.to_numpy() for column in batch if " " in column.name}
+        for name, codes in ((name, codes) for name, codes in numbers.items() if name.endswith(" code")):
+            is_new = np.bincount(self._codes.get(name, codes[:0]), minlength=codes.max() + 1) == 0
+            numbers[name] = codes.astype(np.min_scalar_type(len(is_new)))
+            if is_new.any():
+                rows = np.flatnonzero(is_new.take(codes) & np.append(True, codes[1:] != codes[:-1]))
+                is_kept[rows[np.unique(codes[rows], return_index=True)[1]]] = True
+        # Concatenation copies the texts, which would otherwise keep the whole batch's buffers in memory.
+        columns = (column.filter(pl.Series(is_kept)) for column in batch)
+        return pl.DataFrame([c + "" if c.dtype == pl.String else c for c in columns]), pl.DataFrame(numbers)
 
     def _get_first_rows(self, key: str) -> pl.DataFrame:
         return self._first_rows.unique(f"#{key} code", keep="first", maintain_order=True)

@@ -4,8 +4,9 @@ import multiprocessing
 import os
 import resource
 import sys
-from collections.abc import Callable, Iterable
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor, ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -26,18 +27,28 @@ def _get_thread_count() -> int:
     return int(os.environ.get("POLARS_MAX_THREADS") or min(len(os.sched_getaffinity(0)), limit))
 
 
+def iterate_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> Iterator[Result]:
+    """Like `map`, for functions that release the global interpreter lock. Few items are taken ahead."""
+    pending: deque[Future[Result]] = deque()
+    with ThreadPoolExecutor(thread_count := _get_thread_count()) as executor:
+        for item in items:
+            try:
+                pending.append(executor.submit(function, item))
+            except RuntimeError as error:  # a thread's stack could not be allocated
+                raise MemoryError from error
+            while pending and (len(pending) > 2 * thread_count or pending[0].done()):
+                yield pending.popleft().result()
+        yield from (future.result() for future in pending)
+
+
 def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
-    """For NumPy operations, which release the global interpreter lock."""
-    with ThreadPoolExecutor(_get_thread_count()) as executor:
-        try:
-            results = executor.map(function, items)
-        except RuntimeError as error:  # a thread's stack could not be allocated
-            raise MemoryError from error
-        return list(results)
+    return list(iterate_in_threads(function, items))
 
 
 def _run_with_polars(function: Callable[[], Result]) -> Result:
     os.environ["POLARS_MAX_THREADS"] = str(_get_thread_count())
+    if not _has_memory_limit():  # Polars' allocator otherwise faults in each batch's pages again
+        os.environ.setdefault("_RJEM_MALLOC_CONF", "dirty_decay_ms:10000")
     import polars as pl
 
     if not pl.__version__ and _has_memory_limit():  # Polars only warns if it cannot map its library
