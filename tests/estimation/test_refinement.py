@@ -1,6 +1,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from fleetgrad.estimation.building_model.baselines import plan_home_precooling
 from fleetgrad.estimation.building_model.days import HOURS
@@ -86,11 +87,13 @@ def test_candidate_far_below_a_thermostat_is_refused_although_refinement_could_r
     assert is_harmful.sum() > 5 and np.isneginf(refined.ratings[is_harmful]).all()
 
 
-def test_peak_charge_tightens_only_near_the_peak_of_the_season():
+@pytest.mark.parametrize(("is_heating", "expected_threshold"), [(False, 1.2), (True, 1.65)])
+def test_peak_charge_tightens_only_near_the_peak_of_the_season(is_heating, expected_threshold):
     problem = create_check(MEMBERS[:1]).days.problem
-    problem.peak_charge = np.full(4, 2.0), np.full(4, 5.0)
-    limit_season_peak(problem, np.array([10, 2.5, 2, 0]))
-    np.testing.assert_allclose(problem.peak_charge, [[2, 2, 1.8, 0.8], [5, 15, 15, 15]])
+    problem.days = replace(problem.days, is_heating=np.full(4, is_heating))
+    problem.peak_charge = np.full(4, 2.0), np.full(4, 3.0)
+    limit_season_peak(problem, np.array([10, 2 / expected_threshold * 1.6, 1.5, 0]))
+    np.testing.assert_allclose(problem.peak_charge, [[2, 2, expected_threshold, 0.8], [3, 15, 15, 15]])
 
 
 def test_season_peak_is_that_of_the_hardest_logged_day_of_the_mode():

@@ -87,7 +87,7 @@ class OwnBuildingTask:
         return create_control_problem(buildings, conditions, state, self.reward)
 
     def estimate_season_peaks(self, is_heating: BoolArray | None) -> FloatArray:
-        """Return the kW that each building's thermostat needs on its hardest logged day of that mode."""
+        """Return each building's highest `estimate_thermostat_peaks` on the logged days of that mode."""
         building_count, logged = len(self.nameplate.floor_area), self.logged_days
         rows = np.arange(building_count).repeat(len(self.midnight_temperatures) // building_count)
         keys = derive_member_keys(0, "fleet", 0 * rows)

@@ -16,7 +16,9 @@ _FIRST_STEP_SIZE = 0.35 / SETPOINT_RANGE
 _ACTION_NOISE = 0.15 / SETPOINT_RANGE
 """Smooths the return, whose slope jumps wherever a stage starts or saturates."""
 _MOMENTUM_DECAY, _SQUARE_DECAY = 0.6, 0.9
-_SEASON_PEAK_RATIO, _SEASON_PEAK_PRICE_RATIO = 0.9, 3.0
+_HEATING_LIMIT_RATIO, _COOLING_LIMIT_RATIO = 1.1, 0.8
+"""Of `estimate_thermostat_peaks`, which has a wider margin for heating. Both give about 0.7 of the peak."""
+_SEASON_PEAK_PRICE_RATIO = 5.0
 _HARD_DAY_RATIO = 0.8
 _MIN_THRESHOLD_SHARE = 0.4
 """Of the reward's threshold, so that load can still move in a mild season."""
@@ -28,7 +30,8 @@ def limit_season_peak(problem: ControlProblem, season_peaks: FloatArray) -> None
     The reward knows one day, and leaves a share of the rated power free. With oversized equipment, that share
     exceeds what a thermostat draws in the whole season.
     """
-    (thresholds, prices), limits = problem.peak_charge, _SEASON_PEAK_RATIO * season_peaks
+    ratios = np.where(problem.days.load_signs < 0, _HEATING_LIMIT_RATIO, _COOLING_LIMIT_RATIO)
+    (thresholds, prices), limits = problem.peak_charge, ratios * season_peaks
     problem.peak_charge = (
         np.clip(limits, _MIN_THRESHOLD_SHARE * thresholds, thresholds),
         np.where(thresholds > _HARD_DAY_RATIO * limits, _SEASON_PEAK_PRICE_RATIO * prices, prices),
