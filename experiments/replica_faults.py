@@ -1,6 +1,6 @@
 """Fails one replica of a local cluster after another, under the default fleet and a flood.
 
-    python -m experiments.replica_faults FAULT_COUNT [KEY=VALUE ...]
+    python -m experiments.replica_faults isolate,kill,pause REPEAT_COUNT [KEY=VALUE ...]
 
 Each replica has its own network namespace. It is killed, frozen or isolated for 20 to 35 s, about every
 90 s, while 500 hostile devices send 2,000 requests a second. It prints how soon the replica serves again,
@@ -26,21 +26,20 @@ NAMES = [f"replica-{index}" for index in range(3)]
 SETTINGS = ["hours=100", "evaluation={episode_count=1, interval_rounds=1000000}"]
 
 
-def inject_faults(injector, fault_count):
-    faults = [injector.isolate_replicas, injector.kill_replicas, injector.pause_replicas]
-    for fault_index in range(fault_count):
-        fault, name = faults[fault_index % 3], random.choice([*NAMES, injector.cluster.find_learner_leader()])
-        with fault([name]):
+def inject_faults(injector, fault_names):
+    for fault_name in fault_names:
+        (name,) = injector.choose_replicas(1)
+        with getattr(injector, f"{fault_name}_replicas")([name]):
             time.sleep(random.uniform(20, 35))
         end_time = time.monotonic()
-        while not isinstance(injector.testbed.probes.request_head(NAMES.index(name), 0.25), Reply):
-            time.sleep(0.25)
-        print(json.dumps({fault.__name__: round(time.monotonic() - end_time, 2)}), flush=True)
+        while not isinstance(injector.testbed.probes.request_head(NAMES.index(name), 0.5), Reply):
+            time.sleep(0.1)
+        print(json.dumps({fault_name: round(time.monotonic() - end_time, 2)}), flush=True)
         time.sleep(random.uniform(45, 75))
 
 
 def main():
-    fault_count, *overrides = sys.argv[1:]
+    fault_names, repeat_count, *overrides = sys.argv[1:]
     scenario = load_scenario(None, [*SETTINGS, *overrides])
     enter_sandbox()
     sandbox = Sandbox(NAMES)
@@ -52,7 +51,8 @@ def main():
             with testbed.run_fleet(scenario, 3), testbed.run_hostile_clients("flood", 500, 2000):
                 time.sleep(600 / scenario.coordinator.time_scale)
                 first = testbed.read_state(NAMES[0])
-                inject_faults(Injector(testbed, sandbox, {}, random.Random()), int(fault_count))
+                injector = Injector(testbed, sandbox, {}, random.Random())
+                inject_faults(injector, fault_names.split(",") * int(repeat_count))
                 last = testbed.read_state(NAMES[0])
             result = {
                 "round_count": last.round_index - first.round_index,
