@@ -1,11 +1,18 @@
 """The fault `network/move_partition` tests the same on real processes."""
 
+import asyncio
+import socket
+import subprocess
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from fleetgrad.server.supervisor import watchdog
-from fleetgrad.server.supervisor.reports import EtcdRole, ProcessReport, ReplicaReport
+from fleetgrad.server.supervisor.etcd_member import EtcdMember
+from fleetgrad.server.supervisor.reports import EtcdRole, ProcessReport, ReplicaReport, ReplicaState
+from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit
+from fleetgrad.storage.etcd_client import EtcdError
 
 
 @pytest.mark.parametrize(
@@ -45,3 +52,26 @@ def test_member_that_returns_to_a_leader_restarts_sooner(
         if connection_watchdog.detect_stall(now >= first_blocked_second, [] if 10 <= now < 40 else [leader]):
             break
     assert now == expected_restart_time
+
+
+@pytest.mark.parametrize(("state", "expected"), [(ReplicaState.NO_QUORUM, True), (ReplicaState.READY, False)])
+def test_member_that_hears_its_leader_again_stays_blocked_until_it_can_write(state, expected):
+    member = SimpleNamespace(
+        report=SimpleNamespace(state=state),
+        _connection_watchdog=watchdog.ConnectionWatchdog(2, 3.0),
+        _config=SimpleNamespace(election_timeout_ms=500),
+        _etcd=SimpleNamespace(confirm_revision=AsyncMock(side_effect=EtcdError("no quorum"))),
+    )
+    status = SimpleNamespace(leader=1, is_learner=False)
+    assert asyncio.run(EtcdMember._is_blocked(member, status)) == expected
+
+
+def test_killed_child_resets_its_connections():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        with socket.create_connection(server.getsockname()) as connection:
+            child = subprocess.Popen(["sleep", "10"], pass_fds=[connection.fileno()])
+        with child, server.accept()[0] as peer:
+            reset_connections_at_exit(child.pid)
+            child.kill()
+            with pytest.raises(ConnectionResetError):
+                peer.recv(1)

@@ -41,6 +41,7 @@ from fleetgrad.server.supervisor.reports import (
     ReplicaState,
     fetch_replica_reports,
 )
+from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
@@ -138,6 +139,8 @@ class EtcdMember:
         is_blocked = await self._is_blocked(status)
         if self._process.is_running and self._connection_watchdog.detect_stall(is_blocked, peers):
             logger.warning("stopping etcd: its connections have not recovered from a partition")
+            if pid := self._process.get_report().pid:
+                reset_connections_at_exit(pid)
             await self._process.stop(timeout_seconds=0)  # A graceful exit waits for requests that cannot end.
             self._mark_stopped()
         if not self._process.is_running:
@@ -158,12 +161,9 @@ class EtcdMember:
 
     async def _is_blocked(self, status: MemberStatus | None) -> bool:
         """Return whether the member cannot commit. After a partition, only a write shows that."""
-        if (
-            status
-            and status.leader
-            and not status.is_learner
-            and self._connection_watchdog.is_partition_recent
-        ):
+        was_blocked = self.report.state is ReplicaState.NO_QUORUM  # its leader may answer before its peers do
+        needs_write = was_blocked or self._connection_watchdog.is_partition_recent
+        if status and status.leader and not status.is_learner and needs_write:
             try:
                 await self._etcd.confirm_revision(2 * self._config.election_timeout_ms / 1000)
             except EtcdError:
