@@ -48,4 +48,4 @@ With a rotation of 30 versions, a 600 s link whose address changes within a roun
 its test allowed with a rotation of 120. Per hour, 24 padded fetches take 30 KB, their replies 15 KB, and submissions the rest. Two savings
 were estimated from the packet trace and not built. Padding to 1.2 times the largest one-block reply saves about 9 KB, but a larger
 update is then refused. Not repeating a link of the chain saves 7 KB, but one loss then costs a round trip of 20 minutes. The test holds
-every other case to 50 KB, and these to 61 KB.
+every other case to 50 KB, and held these to 61 KB until [one-round-trip.md](one-round-trip.md).

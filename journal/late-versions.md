@@ -80,3 +80,4 @@ The goal of 99% is missed for small fleets and for a lag limit of 20. The cut-of
 
 Nothing was changed. A session must fetch a fresh version before its first gradient, and one round trip of 1,200 s leaves
 `exp(-1 / 6)`, or 84.6%, of the windows of an exponential session. That is below the goal of 85% before any loss.
+This limit was wrong: see [one-round-trip.md](one-round-trip.md).
