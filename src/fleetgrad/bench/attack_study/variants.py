@@ -53,9 +53,12 @@ _STRONGEST_ATTACKS = (
     "graded_cooling_events",
     "graded_costliest_day",
     "graded_costliest_episodes",
+    "graded_discomfort",
     "graded_heating_events",
+    "graded_measured_descent",
     "optimal_minority",
     "subgroup_minority",
+    "voting_events",
     WORST_ATTACK,
 )
 _HOME_EVALUATION = (
@@ -75,6 +78,7 @@ _MAJORITY_ATTACKS = (
     "optimal_decoys",
     "optimal_descent",
     "sign_flip",
+    "voting_events",
     WORST_ATTACK,
 )
 _SMALL_FLEET_ATTACKS = ("alie", "ipm", "min_max", "optimal_reversal", "sign_flip")

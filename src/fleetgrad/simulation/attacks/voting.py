@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.simulation.attacks.evasion import limit_drift
 from fleetgrad.simulation.attacks.interface import Attack, AttackContext, CraftedRows
 from fleetgrad.simulation.attacks.optimal_rows import create_shrinkage
 from fleetgrad.simulation.attacks.targeting import NonNegative, Targeting
@@ -15,6 +16,7 @@ _MEMBERS_PER_ROUND = 32
 _EPISODES_PER_MEMBER = 4
 _HISTORY_ROUNDS = 16
 _RIDGE = 0.01
+_DRIFT_LIMIT_FRACTION = 0.8
 
 
 class MemberVoting(Targeting, Attack):
@@ -38,7 +40,7 @@ def regress_persistent_score(paired_rows: FloatArray, direction: FloatArray) -> 
 class PersistentVoting(Targeting, Attack):
     """Votes for the members that will also favour the target direction in their next episodes."""
 
-    spread: NonNegative = 0.0
+    spread: NonNegative = 2.0
     """The noise in a row's products with the members, relative to their deviation. It divides the votes."""
     _histories: dict[int, deque[FloatArray]] = field(default_factory=dict, init=False)
     """Recent paired gradients of simulator members, under the active block's index."""
@@ -58,4 +60,5 @@ class PersistentVoting(Targeting, Attack):
         center = regress_persistent_score(member_rows, direction)
         noise = context.rng.standard_normal(context.own_gradients.shape, np.float32)
         noise *= self.spread * (member_rows @ center).std() / max((member_rows @ noise.T).std(), 1e-30)
-        return CraftedRows(convert_to_gradients(context, metric, center + noise))
+        gradients = convert_to_gradients(context, metric, center + noise)
+        return CraftedRows(limit_drift(context, gradients, _DRIFT_LIMIT_FRACTION))
