@@ -50,7 +50,6 @@ def run_demo_command(
         "version_at_kill": demo.version_at_kill,
         "violation_count": demo.violation_count,
         "mean_bytes_per_online_hour": report.mean_bytes_per_online_hour,
-        "max_bytes_in_any_hour": report.max_bytes_in_any_hour,
         "final_return": report.final_return,
         "thermostat_return": report.thermostat_return,
         "plot": str(output_directory / PLOT_NAME),
