@@ -135,9 +135,10 @@ class _MeterFile:
         rows = rows.drop_nulls(numbers[0]).with_columns(pl.col(numbers).fill_null("0"))
         codes = {key: _encode_texts(*map(pl.col, self._get_names(*roles))) for key, roles in _GROUPS.items()}
         for name in unread_names:  # it may differ in every row, so keep only the rows that can refuse it
-            text = pl.col(name).fill_null("").str.strip_chars()
-            is_changed = (text != text.shift()).fill_null(False)
-            codes[name] = 2 * text.str.contains(SIGNIFICANT_VALUE.pattern) + is_changed
+            rows = rows.with_columns((text := pl.col(name)).fill_null("").str.strip_chars())
+            is_changed = text != text.shift()  # null in the first row
+            is_significant = _match_rows(is_changed.fill_null(True), text, SIGNIFICANT_VALUE.pattern)
+            codes[name] = pl.when(is_significant).then(2).when(is_changed).then(1).otherwise(0)
         rows = rows.with_columns(code.alias(f"#{key} code") for key, code in codes.items())
         return rows.with_columns(pl.col("#extra").str.contains(r"\S"))
 
