@@ -18,7 +18,7 @@ from fleetgrad.learning.defence.influence import (
     MIN_GAIN,
     FleetGain,
 )
-from fleetgrad.learning.optimizer.member_selection import select_members
+from fleetgrad.learning.optimizer.member_selection import score_members, select_members
 from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.learning.optimizer.trusted_step import TrustedStep
 from fleetgrad.simulation.attacks.optimal_rows import optimize_rows
@@ -190,12 +190,35 @@ def test_fleet_has_its_full_scale_if_no_member_saw_a_reward():
     assert FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).compute_fleet_scale(0 * AXES) == 1
 
 
-def test_rows_retain_the_members_that_they_resemble():
+def draw_two_member_types():
     member_rows = draw_rows(100, 1, signal=0)
     member_rows[::2] += AXES[70]
     member_rows[1::2] -= AXES[70]
-    selected = select_members(clip_rows(draw_rows(250, signal=0) + AXES[70]), clip_rows(member_rows))
-    assert sorted(selected) == list(range(0, 100, 2))
+    return clip_rows(member_rows)
+
+
+def test_members_that_the_rows_resemble_have_the_highest_scores():
+    scores = score_members(clip_rows(draw_rows(250, signal=0) + AXES[70]), draw_two_member_types())
+    assert scores[::2].min() > scores[1::2].max()
+
+
+def test_rows_without_weight_do_not_choose_members():
+    rows, weights = draw_rows(250, signal=0) + AXES[70], np.float32(np.arange(250) >= 150)
+    rows[:150] -= 2 * AXES[70]
+    scores = score_members(clip_rows(rows), draw_two_member_types(), weights)
+    assert scores[::2].mean() > scores[1::2].mean()
+
+
+def test_fifth_of_the_rows_cannot_give_a_member_a_fifth_of_the_votes():
+    rows, member_rows = draw_rows(250, signal=0), draw_rows(100, 1, signal=0)
+    rows[:50] = member_rows[7] = AXES[90]
+    assert 0 < score_members(clip_rows(rows), clip_rows(member_rows))[7] < 0.01
+
+
+def test_earlier_ranks_outweigh_the_votes_of_one_round():
+    selected = select_members(clip_rows(draw_rows(250, signal=0)), clip_rows(draw_rows(200, 1, signal=0)))
+    assert len(selected) == 100
+    assert np.isin(range(25), selected).mean() > 0.8 > 0.4 > np.isin(range(100, 200), selected).mean() > 0.2
 
 
 @pytest.mark.parametrize("probability", [0.02, 0.1])

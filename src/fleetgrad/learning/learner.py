@@ -89,7 +89,8 @@ class NaturalGradientLearner:
             if reference.check.requires_rollback(context.parent_version):
                 return _create_rollback(reference, result)
             scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
-            weighting_basis = WeightingBasis(reference.displacements, member_rows, batch.adversary_bound)
+            new_rows = self._simulator.mode.get_new_rows(member_rows)
+            weighting_basis = WeightingBasis(reference.displacements, new_rows, batch.adversary_bound)
         else:  # one scale for all rows, so that their mean is the plain one
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, weighting_basis = scale * (scores > _MAX_ZERO_SCORE), None
@@ -98,7 +99,7 @@ class NaturalGradientLearner:
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
         delta, distance, divergence = self._compute_delta(reference, batch, aggregate, rng)
-        sample = rng.permutation(np.flatnonzero(scales))[:_MAX_VOTER_COUNT]
+        sample = rng.permutation(np.flatnonzero(aggregate.weights))[:_MAX_VOTER_COUNT]
         voter_rows = rows[sample] * scales[sample, None]
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
@@ -109,7 +110,8 @@ class NaturalGradientLearner:
             "step_size": distance,
             "divergence": divergence,
         }
-        optimizer_state = encode_optimizer_state(self._advance_state(reference, rows, scales, voter_rows))
+        members = self._choose_members(reference, voter_rows, aggregate.weights[sample])
+        optimizer_state = encode_optimizer_state(self._advance_state(reference, rows, scales, members))
         return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
 
     def _compute_delta(
@@ -138,17 +140,21 @@ class NaturalGradientLearner:
         return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
 
     def _advance_state(
-        self, reference: Reference, rows: FloatArray, scales: FloatArray, voter_rows: FloatArray
+        self, reference: Reference, rows: FloatArray, scales: FloatArray, members: tuple[int, ...]
     ) -> OptimizerState:
         state, version, mode = reference.check.state, reference.context.parent_version, self._simulator.mode
         # A loss that has begun is never excused.
         if state.trusted_version == version and mode.is_loss_excused(rows, scales, reference.simulator_rows):
             state = state._replace(trusted_version=version + 1, safe_version=version + 1)
-        retained_members = []
-        if self._config.fleet_weight and len(voter_rows):
-            selected = mode.select_members(voter_rows, reference.simulator_rows)
-            retained_members = reference.member_indexes[selected].tolist()
-        return state._replace(step_index=state.step_index + 1, retained_members=tuple(retained_members))
+        return state._replace(step_index=state.step_index + 1, retained_members=members)
+
+    def _choose_members(
+        self, reference: Reference, voter_rows: FloatArray, weights: FloatArray
+    ) -> tuple[int, ...]:
+        if self._config.fleet_weight == 0 or len(voter_rows) == 0:
+            return ()
+        selected = self._simulator.mode.select_members(voter_rows, reference.simulator_rows, weights)
+        return tuple(reference.member_indexes[selected].tolist())
 
     def _choose_distance(self, reference: Reference, proposal: Proposal, base_version: int) -> float:
         """Return the multiple of the proposal's direction to move by: at most its `step_size`."""

@@ -12,7 +12,7 @@ from fleetgrad.learning.defence.aggregate import Aggregate
 from fleetgrad.learning.defence.concentration import compute_norm_bound
 from fleetgrad.learning.defence.monitor import is_simulator_contradicted
 from fleetgrad.learning.optimizer.corrective import Proposal
-from fleetgrad.learning.optimizer.member_selection import select_members
+from fleetgrad.learning.optimizer.member_selection import get_new_rows, select_members
 from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.learning.optimizer.trusted_step import TrustedStep
 from fleetgrad.policy.coefficients import Coefficients
@@ -71,7 +71,10 @@ class UntrustedMode:
     def create_step_rule(self, member_rows: FloatArray, metric: Metric) -> FleetStep:
         return FleetStep()
 
-    def select_members(self, unit_rows: FloatArray, member_rows: FloatArray) -> IntArray:
+    def get_new_rows(self, member_rows: FloatArray) -> FloatArray:
+        return member_rows
+
+    def select_members(self, unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray) -> IntArray:
         return np.arange(0)
 
 
@@ -95,8 +98,11 @@ class TrustedMode:
     def create_step_rule(self, member_rows: FloatArray, metric: Metric) -> TrustedStep:
         return TrustedStep(member_rows, metric)
 
-    def select_members(self, unit_rows: FloatArray, member_rows: FloatArray) -> IntArray:
-        return select_members(unit_rows, member_rows)
+    def get_new_rows(self, member_rows: FloatArray) -> FloatArray:
+        return get_new_rows(member_rows)
+
+    def select_members(self, unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray) -> IntArray:
+        return select_members(unit_rows, member_rows, weights)
 
 
 def choose_mode(config: LearningConfig, task: Task) -> TrustedMode | UntrustedMode:

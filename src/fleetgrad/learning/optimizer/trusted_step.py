@@ -5,7 +5,7 @@ from fleetgrad.learning.defence.aggregate import Aggregate
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.influence import FleetGain
 from fleetgrad.learning.optimizer.corrective import Proposal
-from fleetgrad.learning.optimizer.member_selection import count_retained_members
+from fleetgrad.learning.optimizer.member_selection import get_new_rows
 from fleetgrad.learning.optimizer.metric import Metric
 
 SIMULATOR_GAIN = 0.5
@@ -23,8 +23,7 @@ class TrustedStep:
         mean = member_rows.mean(axis=0)
         self._covariance, self._fleet_gain = Covariance(member_rows - mean), FleetGain(metric)
         self.direction = SIMULATOR_GAIN * self._covariance.shrink_vector(mean, _SIMULATOR_RIDGE)
-        new_rows = member_rows[count_retained_members(len(member_rows)) :]
-        self._fleet_scale = self._fleet_gain.compute_fleet_scale(new_rows)
+        self._fleet_scale = self._fleet_gain.compute_fleet_scale(get_new_rows(member_rows))
 
     def propose_step(self, aggregate: Aggregate, fleet_step_size: float, step_size: float) -> Proposal:
         ratio = self._fleet_scale * fleet_step_size / step_size
