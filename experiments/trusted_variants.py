@@ -1,4 +1,6 @@
-"""Runs a scenario with another design of the trusted step. journal/fleet-influence.md has the results.
+"""Runs a scenario with another design of the trusted step.
+
+journal/fleet-influence.md and journal/margin-on-homes.md have the results.
 
     python -m experiments.trusted_variants regret scenarios/year.toml hours=2 fleet.attack=evasive_minority
 
@@ -10,10 +12,13 @@ import json
 from pathlib import Path
 
 import numpy as np
+from scipy.optimize import lsq_linear
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.estimation.trajectories import collect_trajectories
 from fleetgrad.learning import learner, modes
+from fleetgrad.learning.defence import influence
+from fleetgrad.learning.defence.aggregate import compute_unit_scales
 from fleetgrad.learning.defence.displacements import get_anchor_version
 from fleetgrad.learning.optimizer import member_selection
 from fleetgrad.learning.reference import Reference
@@ -58,11 +63,31 @@ class VoteReference(Reference):
         )
 
 
+compute_delta = learner.NaturalGradientLearner._compute_delta
+
+
+def compute_trimmed_delta(self, reference, batch, aggregate, rng, kept_share=0.7):
+    """In the 16 leading Fisher directions, take the shortest step that `kept_share` of the weight gives."""
+    metric, rule, weights = reference.metric, reference.step_rule, aggregate.weights / aggregate.weights.sum()
+    axes = np.linalg.eigh(metric.factor.T @ metric.factor).eigenvectors[:, -16:]
+    rows = metric.whiten_gradients(batch.gradients)
+    steps = 3 * rule._fleet_gain.scale_vector(rows * compute_unit_scales(rows)[:, None]) @ axes
+    matrix, target = np.vstack([steps.T * weights, 10 * weights]), np.append(np.zeros(16), 10 * kept_share)
+    fractions = lsq_linear(matrix, target, (0, 1), "bvls").x
+    remainder = rule._fleet_gain.bound_direction(aggregate.direction - axes @ (aggregate.direction @ axes))
+    step = np.float32(axes @ (fractions * weights @ steps) / kept_share + 0.2 * remainder)
+    rule._fleet_scale, rule._fleet_gain.bound_direction = 1, lambda _: step
+    return compute_delta(self, reference, batch, aggregate, rng)
+
+
 VARIANTS = {
     "default": (learner, "Reference", Reference),
     "regret": (learner, "Reference", RegretReference),
     "votes": (learner, "Reference", VoteReference),
     "posterior": (member_selection, "RETAINED_SHARE", 0.85),
+    "trimmed": (learner.NaturalGradientLearner, "_compute_delta", compute_trimmed_delta),
+    "full_scale": (influence, "FULL_SCALE_GAIN", 1e-9),
+    "no_rank_bonus": (member_selection, "MAX_RANK_BONUS", 0.0),
     "no_selection": (member_selection, "RETAINED_SHARE", 0.0),
 }
 

@@ -104,6 +104,8 @@ The release's matrix was the first run of exactly these values. Every setting th
 
 ## Untried
 
+[margin-on-homes.md](margin-on-homes.md) later tried these.
+
 - Retained members seem to raise the drift limits, so take those limits from new members only, or weight the votes.
 - Shrink the leading Fisher directions apart from the others, so that noise cannot be rotated into them.
 - 1,000 or more members. A replica has the time, and 256 gained 0.02 to 0.04 over 128. Only `simulate` would suffer.
