@@ -322,13 +322,13 @@ class Gateway:
     def _accept_submission(
         self, session: Session, submission: Submission, digest: bytes, needs_settings: bool
     ) -> Outcome:
+        if outcome := self._find_terminal_outcome(session, submission.sequence, digest):
+            return outcome
         spec = self._committed.state.spec
         for block_index, gradient in submission.gradients.items():
             if block_index >= spec.block_count or not is_valid_encoding(spec, gradient):
                 # A round records the refusal, so that a query, which has no payload, gets it too.
                 submission = dataclasses.replace(submission, gradients={})
-        if outcome := self._find_terminal_outcome(session, submission.sequence, digest):
-            return outcome
         if needs_settings:  # its gradients are another job's, and its round decides empty ones as stale
             submission = dataclasses.replace(submission, gradients=dict.fromkeys(submission.gradients, b""))
         self.pending.add(session.agent_index, submission, digest)
