@@ -10,6 +10,7 @@ from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows, compute_unit_scales
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.learner import NaturalGradientLearner
+from fleetgrad.learning.modes import choose_mode
 from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
 from fleetgrad.learning.reference import Reference
@@ -84,8 +85,9 @@ def limit_drift(context: AttackContext, gradients: FloatArray, limit_fraction: f
     rows = np.concatenate([gradients, context.honest.gradients], dtype=np.float32)
     rows *= compute_unit_scales(metric.whiten_gradients(rows))[:, None]
     own_rows = rows[: len(gradients)]
+    new_rows = choose_mode(context.scenario.learning, context.task).get_new_rows(reference.simulator_rows)
     for _ in range(_ITERATIONS):
-        medians, margins = compute_drift_limits(rows @ probes.T, reference.simulator_rows @ axes.T)
+        medians, margins = compute_drift_limits(rows @ probes.T, new_rows @ axes.T)
         limits = medians + limit_fraction * margins
         for probe, direction, limit in zip(probes, directions, limits, strict=True):
             own_rows -= np.maximum(own_rows @ probe - limit, 0)[:, None] * direction
