@@ -4,9 +4,12 @@ import multiprocessing
 import os
 import resource
 import sys
+import traceback
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from multiprocessing.context import ForkProcess, SpawnProcess
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -61,14 +64,32 @@ def _run_with_polars(function: Callable[[], Result]) -> Result:
         raise MemoryError from error
 
 
+def _send_result(function: Callable[[], object], connection: Connection) -> None:
+    try:
+        connection.send(_run_with_polars(function))
+    except Exception as error:
+        error.add_note(traceback.format_exc())
+        connection.send(error)
+
+
 def run_in_child_process(function: Callable[[], Result]) -> Result:
     """Return the result of the picklable `function`, or raise `MemoryError` if its process dies."""
     if _has_memory_limit():
         os.environ.setdefault("MALLOC_ARENA_MAX", "1")  # only a spawned process reads it
     # A forked process need not repeat the imports, but lacks the threads that Polars has started.
-    method = "spawn" if _has_memory_limit() or "polars" in sys.modules else "fork"
+    process_type = SpawnProcess if _has_memory_limit() or "polars" in sys.modules else ForkProcess
+    receiver, sender = multiprocessing.Pipe(duplex=False)
+    # A process pool would hang if it could not start its own threads.
+    process = process_type(target=_send_result, args=(function, sender), daemon=True)
+    with sender:
+        process.start()
     try:
-        with ProcessPoolExecutor(1, multiprocessing.get_context(method)) as executor:
-            return executor.submit(_run_with_polars, function).result()
-    except BrokenExecutor as error:
+        with receiver:
+            result: Result | Exception = receiver.recv()
+    except EOFError as error:
         raise MemoryError from error
+    process.kill()  # after an error, Polars may still be reading
+    process.join()
+    if isinstance(result, Exception):
+        raise result
+    return result
