@@ -79,3 +79,18 @@ step that makes batches of one member efficient.
 One run took 1.12 s. The norms were computed in one thread, the second covariance faulted in a new 300 MB matrix, and each task of a thread had two rows.
 With all three changed, and identical errors, it took 0.94, 1.01 and 0.95 s.
 Those four runs were confined to 8 virtual cores. Unconfined, it took 0.86, 0.97 and 0.79 s.
+
+## Second attempt: still missed
+
+The patch above is deleted: its threaded metric is now in the learner, and [replayed episodes](round-latency.md#the-corrective-steps-without-a-rerun) replace its small corrective batches.
+
+| Change | Before | After |
+|---|---|---|
+| Replayed corrective steps | 57 ms | 16 ms |
+| One eigendecomposition in the aggregate | 24 ms | 15 ms |
+| Deliver the gradients that were computed ahead before starting new ones | 1.25 further batches a round | 0.35; the fleet's path did not get measurably shorter |
+| 11 simulators, 4 cores for the learner and 15 workers, instead of 9, 3 and 18 (1.5 hours) | 86.9 | 88.8 |
+
+A round is now 225 ms of preparation, beside 184 ms for the fleet, and then 79 ms for the commit. Only 30 ms of the preparation is a wait for the simulators. The rest is a chain in the
+learner: 40 to sample states, 44 for their derivatives, 35 for the metric, 28 for the displacements, and 30 for the replay and the trusted direction.
+**A preparation that took no time would give 114**, because the fleet's path and the commit cannot overlap. The profile is flat apart from the network's products, which have 44% of the CPU time.
