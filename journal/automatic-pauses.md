@@ -21,3 +21,8 @@ The rollback is validated before its pause is appended. Otherwise an oversized o
 
 An old leader does not end the 20 rounds: the pause then lasts until a new leader or an operator does. A pause that 0.5.0 began
 ends at the upgrade.
+
+## Which policy a lasting pause holds
+
+Both rollbacks used to restore the safe version, which may be a quarter of the tolerance below version 0. Without ranges, 70% `sign_flip` and `negated_reward` on `examples/own_calendar` paused
+at -2.96 and -2.88, where version 0 has -2.47. The second rollback now restores the better of the trusted and the first version, and both pause at -2.47. A wrong simulator can still misjudge that comparison.

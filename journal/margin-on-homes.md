@@ -89,3 +89,22 @@ Taking the drift and coalition limits from new members only raised `inventory` u
 | A damping of 0.005 or 0.15 | No change; 0.02 less |
 
 Averaging the iterates is untried. It needs a second policy in the committed state.
+
+## 6. The final screen
+
+These runs used new seeds, in January and July. The homes have 24,000 episodes and the others 16,000. The graded attacks ran for 1.5 to 6 hours, and mostly for 2 on the final homes.
+
+| Lowest retained gain from hour 1 | Honest gain | The earlier learner, January | Now |
+|---|---|---|---|
+| `homes` at e5a319c | 1.82 | 0.906 (3 attacks) | 0.950 (13 attacks) |
+| `homes` at 9ec78ab, the final model | 1.48 | 0.958 (2 attacks) | 0.960 (8 attacks); 0.972 under those 2 |
+| `year` | 2.02 | | 0.971; the worst type ends at 0.91 |
+
+**Most of the rise from 0.78 came from the homes' new model and reward**, which raised the gain from 0.89 and reduced the slope of section 1.
+The remaining margin is thin against the noise: on the scenario's 8,000 episodes at e5a319c, one attack reached 0.947, and the learner alone 0.933.
+
+Shifted ranges keep 0.96 to 0.97 of the gain, and `murrow.toml` has -2.6698 against -2.6735. `inventory` has 13.5, and 11.4 under `graded_descent`, which cancels the fleet's term.
+On `examples/own_calendar`, 70% `drift` stays above -1.94 for 3 hours on two seeds, where version 0 has -2.47.
+
+The smaller term makes the step sizes of stage 8 vary less. Their correlation between a replay and a rerun fell from 0.94 to 0.80, and their root-mean-square difference rose from 0.60 to 0.76.
+The test of that correlation now sets `fleet_weight = 10`.

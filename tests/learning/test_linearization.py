@@ -15,11 +15,11 @@ STEP_COUNT = 10
 @pytest.fixture(scope="module")
 def training_run():
     """Return the step sizes and the last references of a learner that replays, and of one that reruns."""
-    fleet, learners, step_sizes = (
-        Fleet(create_task(EnvironmentConfig(), None), PolicyConfig(hidden_sizes=(128, 128))),
-        [],
-        [],
+    # The fleet's part has a scale of 0.1 on buildings. At its full scale, the step sizes vary more.
+    fleet = Fleet(
+        create_task(EnvironmentConfig(), None), PolicyConfig(hidden_sizes=(128, 128)), fleet_weight=10
     )
+    learners, step_sizes = [], []
     for is_linearizable in (True, False):
         simulator = Simulator(fleet.config, fleet.basis, fleet.task)
         simulator.is_linearizable &= is_linearizable
