@@ -134,8 +134,9 @@ def test_audit_lists_only_the_settings_that_were_configured():
     assert list_audit(archive)[0].details == "max_version_lag=40"
 
 
-def test_update_may_keep_but_not_add_an_event_after_the_last_day(tmp_path):
+def test_update_may_keep_but_not_add_an_event_after_the_last_day(tmp_path, caplog):
     config, jobs = create_file_job(tmp_path / "inputs"), []
+    first_job = read_job(create_archive(config))
     for day in (12, 13):
         with (tmp_path / "inputs" / "events.csv").open("a") as file:
             file.write(f"2026-07-{day} 16:00,2026-07-{day} 19:00\n")
@@ -144,7 +145,9 @@ def test_update_may_keep_but_not_add_an_event_after_the_last_day(tmp_path):
     with pytest.raises(InputError, match="1 events, from start=2026-07-13 16:00, are after last_day"):
         check_added_events(jobs[1], current=jobs[0])
     with pytest.raises(InputError, match="2 events, from start=2026-07-12 16:00"):
-        check_added_events(jobs[1], current=Job(config, None))
+        check_added_events(jobs[1], current=first_job)
+    check_added_events(jobs[1], current=Job(config, None))
+    assert "2 events, from start=2026-07-12 16:00" in caplog.text
 
 
 def test_cold_weather_is_refused_only_if_it_is_new_to_a_policy_that_only_cools(monkeypatch):

@@ -158,7 +158,7 @@ def check_job_changes(changes: list[str]) -> None:
     if any(is_fixed):
         raise InputError(
             f"cannot change {changes[is_fixed.index(True)]}, because devices are provisioned with it; "
-            "create a new cluster for this scenario"
+            "set the committed value, or create a new cluster for this scenario"
         )
 
 

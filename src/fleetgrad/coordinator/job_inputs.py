@@ -207,10 +207,14 @@ def check_added_events(job: Job, current: Job) -> None:
         starts = np.setdiff1d(starts, committed.late_event_starts)
     if len(starts):
         start = datetime.fromtimestamp(starts.min(), load_time_zone(config.time_zone))
-        raise InputError(
+        message = (
             f"{config.events_file}: {len(starts)} events, from start={start:%Y-%m-%d %H:%M}, are after "
             f"last_day={config.last_day} and would have no effect; extend the calendar, or delete their rows"
         )
+        if current.inputs is None or (committed and committed.events and committed.late_event_starts is None):
+            logger.warning(message)  # an earlier release did not record them, so they need not be new
+        else:
+            raise InputError(message)
 
 
 def load_basis(inputs: JobInputs, spec: PolicySpec) -> BlockBasis:
