@@ -36,6 +36,7 @@ def test_period_is_the_latest_stage_with_a_control_group():
         find_experiment(history, ["unknown"], day, 12 * day)
 
 
+@pytest.mark.slow
 def test_intervals_cover_the_known_effect_and_pre_rollout_readings_narrow_them():
     fleet = Fleet(600)
     adjusted, plain = (fleet.run_trials(0.1, 300, first_hour) for first_hour in (0, WEEK))

@@ -62,6 +62,7 @@ def test_command_trains_under_attack_within_the_budget_and_saves_its_outputs(tmp
     }
 
 
+@pytest.mark.slow
 def test_result_depends_on_the_seed_and_not_on_the_worker_count():
     reports = [
         simulate("hours=0.1", f"seed={seed}", worker_count=worker_count)
