@@ -62,9 +62,6 @@ Each policy trained under `mixed`. The manual has each plant's last run. These a
 Training on the houses adds little: 0.05 in winter and 0.13 in summer. At 4dcac8c only the heat pump pre-heats. The daily peak fell,
 but so did OCHRE's gain and event relief, and its oversized heat pump refused the policy in 42% of hours. The policy changed too, so the cause is not isolated.
 
-## Open
+## Afterwards
 
-- Winter misses the goals for cost and peak. Heating load is at night and in the morning, where this tariff is flat, so at equal discomfort there is little to
-  save: the per-house schedule saves no more. Pre-heating and recovery both raise the daily peak.
-- In OCHRE's summer the check prefers a thermostat in half to two thirds of the hours in two houses, and the per-house schedule wins. An untested guess is that OCHRE's
-  thermostat holds about 0.3 K beyond its setpoint, which the model fits and the policy does not observe. A schedule tuned on the device could be one more candidate of the check.
+Winter missed the goals for cost and peak, and OCHRE's check refused the policy in 40% of summer hours. [Refinement](refinement.md) continues from there.

@@ -18,6 +18,8 @@ from .study import Case
 
 _STEPS = ((0.12, 3), (0.05, 1))
 """(action, hours) of each pass. `tune_precooling` would need about five times as many runs."""
+_MIN_GAIN = 1e-6
+"""Identical OCHRE runs differ by rounding errors."""
 
 
 def search_schedule(
@@ -32,7 +34,7 @@ def search_schedule(
                 while True:
                     value = min(max(round(getattr(schedule, name) + change, 2), low), high)
                     candidate = schedule._replace(**{name: value})
-                    if compute_return(candidate) <= compute_return(schedule):
+                    if compute_return(candidate) <= compute_return(schedule) + _MIN_GAIN:
                         break
                     schedule = candidate
             print(f"{name}={getattr(schedule, name)} return={compute_return(schedule):.3f}", file=sys.stderr)

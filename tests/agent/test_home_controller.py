@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -106,6 +107,15 @@ def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_late
         indoor = cooling if outdoor > 24 else heating
         offsets.append(np.sign(outdoor - 24) * (indoor - 24))
     assert offsets[16] < 1.8 and min(offsets[17:19]) > 2.3 and max(offsets) <= 3.5 + 1e-9
+
+
+def test_day_is_planned_again_only_after_an_override(tmp_path, policy):
+    controller, plan, call_counts = create_controller(tmp_path), create_plan(-5), []
+    with patch.object(controller, "_check_version", wraps=controller._check_version) as check:
+        for hour, override in enumerate((None, None, 25, None, None)):
+            controller.choose_setpoint(policy, plan, hour, Readings(22, -5, 0), override)
+            call_counts.append(check.call_count)
+    assert call_counts == [1, 1, 1, 2, 2]
 
 
 def find_members(*labels):
