@@ -59,7 +59,7 @@ The season's limit costs return, because the reward does not price that peak. In
 - Lowering every day's peak threshold by 30% cut the daily peak from +12% to +4%, but not the top ten.
 - Rating only refined candidates accepted a policy with an output bias of 0.3 in 49% of homes, harmlessly. Refusals are the operator's signal, so a version far below a thermostat is refused first, which left 20%.
   The undersized heat pump, whose nameplate misleads the policy, refuses in half of the hours, and still beats its own thermostat: -45.3 against -48.2.
-- One night below a compressor's cut-off stopped the policy for up to 14 days. A day now counts for at most two tolerances. The Chicago houses still fall back on 8 of 84 winter days.
+- One night below a compressor's cut-off stopped the policy for up to 14 days. A day now counts for at most two tolerances. The Chicago houses still fall back on 8 to 12 of 84 winter days.
 
 Poisoned policies, in 500 simulated homes that hold no good version, with the reward of 9fee337. The band edge has -6.27. Standard errors are about 0.2.
 
@@ -83,3 +83,10 @@ Neither the policy nor refinement saves 5%. Giving the device other weights for 
 
 **Wrong guess:** that a bound would show 5% to be impossible. The [linear program](../docs/independent-plants.md#bound-on-the-winter-cost) saves 9.3% in Dulles and 7.8% in OCHRE on the models.
 It needs control of each stage, and sets back to 16 °C. Its temperatures, as setpoints in the Dulles plant, saved 1.5%, because the thermostats used 6.2 kWh of back-up a day in place of 3.4.
+
+## Held-out runs
+
+Both shipped studies ran twice, and no setting of the controller changed in between. The manual has the second run. The first had a policy of 3 hours, and the weights of "Each part by itself".
+Its winter event load, cost and peak were -67%, -1% and -15% in EnergyPlus, and -65%, +1% and +0.4% in OCHRE.
+
+OCHRE's schedule was then that of the scenario's fleet, and lost by 1.32 in winter. Tuned in the plant, it wins by 0.24 ± 0.15, with a peak 15% above the thermostat's.
