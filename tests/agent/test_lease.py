@@ -150,3 +150,11 @@ def test_report_is_omitted_for_a_cluster_that_cannot_decode_it(device, monkeypat
     world.run_until(lambda: device.requests[-1][1].report, 7 * HOUR, step_seconds=600)
     activity, release = device.requests[-1][1].report
     assert (activity, ".".join(map(str, release))) == (DeviceActivity.REFUSING, __version__)
+
+
+def test_overdue_poll_reports_the_expiry_before_it_sends_a_request(device):
+    events = []
+    device.record_request = lambda *_: events.append("request")
+    device.record_permission = lambda _name, is_permitted, _now: events.append(is_permitted)
+    device.agent.poll(device.agent.next_poll_time + LEASE_SECONDS)
+    assert events[:2] == [False, "request"]

@@ -142,6 +142,8 @@ class Agent:
         After a restart, a saved permission to act resumes with the first call. Without `is_online`,
         requests stay due, so that the agent resumes at once and not after the backoff of an outage.
         """
+        if self._sync.may_act and now >= self._expiry_time:
+            self._apply_lease(now)  # the listener learns of an expiry before any other work
         if not is_online:
             if now >= self._save_time + MAX_UNSAVED_SECONDS / 2:
                 self._save_session(now)
