@@ -97,7 +97,7 @@ Polars now converts each reading as if any mark were a decimal point. Rows with 
 The machine was shared, and Polars' own time varied from 0.4 to 0.8 s.
 
 On an idle machine, with each reading in a new process, the reader takes 2.0 to 3.2 times Polars' time on that file (median 2.5, nine runs), and
-3.3 to 4.1 times on 58 million rows (three runs). **The limit of 3 is missed at 20,000 meters.** A busy machine had hidden that, because it slowed Polars more than the report.
+3.3 to 4.1 times on 58 million rows (three runs). That missed the limit of 3, and led to [streaming](#streaming). A busy machine had hidden that, because it slowed Polars more than the report.
 
 **Polars aborts** when an allocation fails, and with 32 threads it exceeded 8 GB of address space on a 290 MB file. The reader now runs in a
 child process with at most four threads and one malloc arena. That file then needs under 2 GB, and a failure is an ordinary error. It costs about 0.6 s.
@@ -112,3 +112,42 @@ against its tariff concludes that its stamps are interval ends in GMT all year; 
 
 323 generated variants of meter, tariff, event, device, nameplate and weather files were run. None was misread. Two findings were fixed: a
 utility's export with its columns reordered was refused, and an empty meter column was reported as duplicate readings.
+
+## Streaming
+
+**Problem.** The reader collected every row, with its reading's text, and then made serial passes over the frame. The child process
+repeated the imports and sent the readings through a pipe. The baseline is now plain `polars.read_csv`: with `try_parse_dates` it fails on
+Smart Meter Texas's dates, and takes three times as long on UK Power Networks'.
+
+Polars now streams batches of codes and values. Only the first row of each code keeps its texts. The machines were shared, so differences
+of 20% are noise.
+
+| Design | Result |
+|---|---|
+| Codes from `concat_str`, and conversion in three stages with fallbacks | 2.0 to 3.0 times Polars in a warm process, over the five layouts |
+| Codes from hashes (3 ns a column), one conversion, and patterns only on the rows that need them | 1.6 to 2.1 times. A pattern costs 33 ns even on a null row, so the others become empty texts |
+| `is_first_distinct` in the stream, which is the least code | About 20% more CPU time on three columns. Not kept |
+| One thread finds the first rows | It was busy for 3.9 of 5.5 s on eight cores, which were barely faster than two |
+| A pool of threads finds them | 5.5 to 3.6 s |
+| Copying the first rows' texts, because a gathered string keeps its batch's buffers | 2.1 GiB on eight threads before, and 1.3 on four after. Not measured by itself |
+| jemalloc keeps freed pages for 10 s, not 0.5 | System time from 5.6 to 1.9 s |
+| Huge pages, or glibc's larger mmap threshold | No gain |
+| A date and its time of day are parsed separately and cached | dateutil had taken most of the serial time on ESB's 2,880 times |
+| The statistics run on blocks in threads, in a forked child that returns only the report | 1.7 s for 20,000 meters on two threads. The estimates differ by under 1e-5 |
+
+Reading now takes at most 2.1 times Polars' time on 58 million rows, except for Green Button (2.8). Its accounts and its `TYPE` column need
+`forward_fill` and `shift`, for which Polars buffers the stream. On 5.8 million rows the worst of the five layouts was 2.4. The whole command
+reaches 3.3 times on eight threads, because its imports (0.8 s) and the permutation test are serial.
+
+The pool of one process hung when a memory limit kept it from starting its thread, so the child is a plain process. In narrow ranges of `ulimit -v` (330 MB for the report, 400 MB for
+`simulate`) a command still hangs. `simulate` then repeats a failing allocation in native code, probably OpenBLAS's.
+
+Parsing is now 1,354 lines: `cells`, `columns`, `intervals`, `tables`, `units`, the event, tariff, weather and meter readers, and `meter_format`.
+
+## Other false readings
+
+Fifty files with other faults found six kinds that changed a result without a message: codes of -1 and -9, a code in most of a meter's readings, a stuck
+value, meters in Wh, and a register in whole kWh; one row dated 2099 also selected a later stage of the rollout. Each is now named, refused or left out. Two kinds still count as energy, because true readings
+look the same: zeros for less than a day, as in an outage, and a reading after a gap that holds the gap's energy.
+
+308 generated variants of the five layouts found one misreading: if the first header was unreadable, the second table got the first account.
