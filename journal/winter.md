@@ -50,3 +50,18 @@ Start states are unchanged. They inflate single days' gains in return, because a
 
 A low threshold with a low price cuts the coldest days' peaks most, and those make the season's peak. So the threshold is 70% and the price 5. The discomfort weight of 0.07 keeps the earlier 3.7 K·h.
 The override rate is deliberately below the plants', to keep event relief. The policy is therefore still slightly too cold for the plants' return.
+
+## Held-out days
+
+The design and the weights were fixed before the first look, at three fleet hours of seed 2:
+
+| `event_charge`, `peak_charge`, `discomfort_weight` | Training days | Held-out days, with the season's peak |
+|---|---|---|
+| 1.5, 5, 0.07, as chosen | -6.4 / -61 / +3.7 | -4.4 / -53 / -2.4 |
+| The same, with the learner alone | -6.6 / -61 / +3.4 | -4.6 / -51 / -2.4 |
+| 2.2, 5, 0.07 | -5.9 / -66 / +7.4 | -3.9 / -58 / +1.6 |
+| 1.5, 2.5, 0.07 | -6.7 / -68 / +10.0 | -4.4 / -60 / +6.9 |
+| 1.5, 10, 0.07 | -6.1 / -52 / -2.4 | -4.5 / -45 / -6.3 |
+
+Cost missed. Three sets of lower weights all had about -7.3 / -60 / +4 on training days, and the product has 1.1, 3 and 0.06. So the manual's days are not entirely unseen, though its seeds and homes are.
+Seeds 7100 to 7106 then met the goals for cost and event load. Their peaks were +0.3, +0.7, -1.7, +1.0, +1.1, -3.2 and -1.4%.
