@@ -153,3 +153,58 @@ Later commits changed the supervisor and the attacks, and were not audited on se
   the message of the commit that fixed it says that the rule refused the meter file of 0.5.0's walkthrough. That file was refused because it had only three devices.
 - With 70% adversaries on `examples/own_calendar` and `mismatch=1`, the learner before `8e6c3c9` fell to -7.39 under `drift` before its second rollback, where version 0 has -2.09.
   With `8e6c3c9` and the default ranges, `drift` reached -2.25 in 1.3 hours without a rollback, and `negated_reward` -1.56. Each is one seed in virtual time.
+
+# The audit of release 0.6.0, repeated on the final code
+
+Since `80ad824`, windows, election timeouts, the agent's downloads, the learner's pipeline and the gateway's replies had changed.
+
+## Method
+
+`checker.py` now tests `one_row_per_window`. `fleetgrad check` charges each applied row to some unused window. The audit instead recomputes every slot from the
+server's key, requires it among the round's open slots, and counts filtered and superseded rows too. Its test finds a gateway that ignores slots.
+
+The faults and their times were unchanged, and the seed was 9901. In a dry run with five clusters on 6 cores, a step on `year.toml` took 3 to 8 s. So `learning` got
+nine 8-core machines for seven clusters, and `time_scale=10` for 2 hours instead of 15 for 3. The honest cluster then committed 229 of 238 rounds.
+Two further clusters, both with `mixed` and `mismatch=1`, aim at the new code: 5,000 agents with `target_round_size=600`, above the early pull's threshold, and 750 agents of which 40% lose their carrier for an hour.
+A wrong guess: the machines of the earlier runs were probably not lost for lack of memory, since two or three fleets used about 2 GB in the dry run. None was lost this time.
+
+The dry run reported 19 to 44 violations of `latest_version` per cluster, but only if the histories of the fleet's and the devices' machines were joined. Each was clean alone, and shifting
+one by 0.08 to 0.15 s removed all. The checker allows 0.01 s between clocks. The real runs therefore measured the offset at every restart (0.068 to 0.070 s in the first) and corrected the devices' times.
+
+## First run, on `fd34981`
+
+`docs/promises.md` has the figures of `learning`. The three `disks` clusters had 469,103, 439,109 and 281,216 requests, and the earlier releases' known faults.
+
+**`permissions.py` found two violations of `permission_leased`** by current agents. Each sent a request 1.0 to 1.1 s after its lease had expired, and only then told its listener.
+Forty agents share one thread there, and their leases expired together, so one pass over them took 2.3 s. `get_policy` compares the clock itself, so `runtime.policy` would have been right.
+Firmware that follows the listener would have stopped late.
+
+| Option | Result |
+|---|---|
+| Raise `POLL_SECONDS`, or give each agent a thread | Rejected. It changes the test |
+| Let `poll` apply an expiry before its other work | Chosen. It cannot apply a renewal there, because a restored lease starts only after the first save |
+
+- Under the two 20% attacks, 27% and 20% of honest submissions were `stale`, against 0.6% without an attack. The simulated fleet was too slow: the median time from installing a version to submitting
+  was 37 s and 28 s instead of 1.6 s. Its workers also craft the attack, which is the probable cause.
+- The takeover without ranges ended at -9.42 with no lasting pause, where both earlier audits had one. That looked like a regression. In virtual time, with 1,000 online agents and seeds 9911 to 9914,
+  both `9fee337` and this code rolled back twice in 4 of 4 runs. The lowest returns were -11.3 to -17.0 and -11.3 to -13.1, where version 0 has -6.34. The pause held -7.34 to -8.15 before, and version 0 now.
+  So the detection is not weaker, but a decline that settles within the tolerance is still missed. It is outside the promise, and not fixed.
+- The fleet of 0.4.0 ended 100 s late, and again could not write its report.
+
+## Other checks
+
+- **An update with an unchanged events file was refused on every upgraded cluster** whose file has events after `last_day`, as the earlier releases' own example does. Their jobs do not record such events,
+  so all counted as new. That also blocked the update that supplies a 0.4.0 job's moved inputs, and failed its test, which `make test` does not run. The first update now warns and records them.
+- `6982be0`, `47e2900` and `0607e47` each wrote a new cluster, backup, export and agent state, and all opened whole. Their manuals' commands, scenarios and plug-ins ran, with shortened durations, except those that need OCHRE, Box2D or MuJoCo and the benchmarks, which were not tried.
+  A cluster of `6982be0` needs `learning.discount = 1` in an update. The error advised only a new cluster, and now names the simpler remedy.
+- `fleetgrad fleet` with 0.5.0's `small.toml` showed a return of -12 on an upgraded cluster that had -2.4. It evaluates with the scenario's reward, whose `peak_charge` now defaults to 12. With the changelog's `peak_charge = 0`, it showed -2.6.
+- The demo still printed a mean of 45,493 bytes an hour beside a maximum of 28,607, because its fleet runs for 20 minutes. It no longer prints the maximum.
+- In a fresh clone on two shared cores, `make demo` took 4 min 25 s with the installation, and ended at -2.82 against pre-cooling's -3.19. The wheels and a local git URL installed and ran.
+- The six loosened tests of release 0.5.0 have their original limits again.
+
+| Changed test | Verdict |
+|---|---|
+| `test_links.py`, `test_row_chunks.py`, `test_linearization.py`, `test_crashes.py` | Stricter |
+| `test_corrective_steps_limit_the_overshoot_before_feedback_arrives` | As strict. It lifts a new bound that would hide the effect that it measures |
+| `test_refinement.py`, the gain | **Not as strict.** The ratio of the summed ratings had to be below 0.95, and was 0.954 after the homes' reward changed. The mean ratio must now be below 0.9 |
+| `test_home_controller.py`, the setback after a refusal | **Narrower.** It now assumes a full log, because a home's first week allows smaller changes |
