@@ -48,6 +48,11 @@ After a partition the supervisor now tries a write, and a member that returns to
 trials took 2.2, 5.4, 2.6, 2.4 and, with all three separated, 5.0 s. The 5.4 s included 2 s in a database check, which is now
 skipped; that was not measured again.
 
+`experiments/replica_faults.py` later found 7.6 and 8.0 s among 28 trials, with two causes. A member that heard its leader before any peer had answered
+was taken for recovered, and then got the long timeout. And after the restart, the leader's stream could take seconds to attach, apparently because it was
+blocked in a write to the old connection, which a FIN does not end. The member now stays blocked until a write succeeds, and its sockets are reset. Measured
+together, 30 trials on a machine with a load average of 50 took at most 5.1 s, and 8 on a less loaded one at most 3.2 s.
+
 ## Blocks after paused rounds
 
 Agents assumed that at most three rounds pause before their slot. Two blocks cover every version within one rotation, so no guess is needed up

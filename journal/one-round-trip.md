@@ -45,6 +45,9 @@ The parity code is 50 lines of NumPy, because the firmware may depend on nothing
 | Instead: give up a slot 30 s sooner | 0.835 | 0.853 | | 61 |
 | One round trip in every session and no loss, computed | 0.899 | 0.908 | 0.912 | |
 
+On 30 new seeds the chosen code has 0.845, with a standard error of 0.002, so the goal is missed by half a point. Two more changes were tried on seeds 1 and 3.
+Submitting even if only a fast packet can reach the slot gave 0.848 and 0.864. With more copies of fetches too, it gave 0.846 and 0.871, but broke the traffic tests.
+
 The wait was not measured alone; by the formula it is worth 6 points. What remains is mostly absences of over a day. Their padded requests and reservations exceed the
 hourly budget, so they take two or three round trips.
 
