@@ -42,3 +42,8 @@ So at 750 online, the bound, the budget of 50 KB and 99% cannot all hold.
 - One small round cut the windows of a healthy fleet. The shortage must now exceed a standard deviation.
 - Agents with a small budget or long batches cannot submit more often. Their share of the short windows then stayed low after the outage, and so did the windows.
   Short windows that bring no more rows are now undone. The first test for that, an honest majority, also fired in real outages: 22 pauses instead of 14.
+- A fleet that lacks CPU time looks like an outage, and shorter windows add to its load. In one pair of demos on four shared cores, 19 of 80 rounds paused
+  with the cut below `min_window_rounds`, and 9 without it.
+- `most_cut_off` with lag limit 20 and seed 71 lowered the population to 2,848 during its six minutes, and 16 of 144 versions exceeded the bound.
+  The earlier code kept 3,000 on that seed. The rule for the population is the same, but its windows ended in other rounds. Restoring the population if the fleet had its usual size
+  within the last half hour left 0 to 3 versions over the bound in six runs, and the fleet paused.

@@ -37,6 +37,10 @@ such a link waits for its next slot.
 
 All replicas shared one 6-core machine. Rounds close with barely enough rows, so a miss remains possible.
 
+It did recur. The final code took 16, 13, 16, 29, 12 and 13 s in one run. With four clusters on one 8-core machine it took 17, 16, 26, 28, **36** and **34** s,
+and 17, 19, 14, 17, **45** and **37** s at the default lag limit. In each miss, an overdue round paused with 86 to 98 of its 130 rows, and the next round
+waited again. In three of them, a paused round's slots stayed open, which raised the requirement to about 237.
+
 ## Partitions
 
 The report was 22 to 25 s. It did not appear with etcd 3.4.16 (0.4 to 1.5 s), nor with 3.5.30 after partitions of 30 s (3.6 to 4.4 s
