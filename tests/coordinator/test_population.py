@@ -130,6 +130,14 @@ def test_vanished_fleet_pauses_until_it_returns(fleet, honest_count):
     assert fleet.run_rounds([800] * 3) == 1
 
 
+def test_cut_off_that_begins_slowly_does_not_lower_the_population(fleet):
+    fleet.coordinator.commit(Reconfiguration(replace(fleet.coordinator.state.config, round_seconds=30)))
+    fleet.run_rounds([600] * 18)
+    assert fleet.population < USUAL_COUNT
+    fleet.run_rounds([150] * 18)
+    assert fleet.population == USUAL_COUNT
+
+
 def test_rows_that_stay_pending_do_not_lower_the_population(fleet):
     config = replace(fleet.coordinator.state.config, min_accepted_count=600)
     fleet.coordinator.commit(Reconfiguration(config))

@@ -26,6 +26,8 @@ HALF_LIFE_SECONDS = 3600.0
 """The population halves in no less than this time."""
 ARRIVAL_SECONDS = 600.0
 """How long a new fleet must be active before its count is trusted, so that slow links are included."""
+_MAX_CUT_OFF_SECONDS = 1800.0
+"""A fleet that falls from its usual size to an untrusted count within this time was cut off."""
 _OUTAGE_ONLINE_FRACTION = 0.6
 _OUTAGE_SHORTAGE_PROBABILITY = 0.3
 """Windows react too late for an outage, so they keep this margin (journal/carrier-outages.md)."""
@@ -146,9 +148,13 @@ def _update_population(committed: CommittedState, forecast: Forecast, active_cou
     reference_rounds = forecast.reference_rounds
     if active_count >= MIN_PARTICIPATION * config.min_active_agents and not state.pause_reason:
         reference_rounds = (state.windows[0].first_round, state.round_index + 1)
+    population = max(active_count, min(forecast.population, lowest_population))
+    shrinking_seconds = (state.round_index + 1 - reference_rounds[1]) * config.round_seconds
+    if not is_count_trusted and reference_rounds[1] and shrinking_seconds <= _MAX_CUT_OFF_SECONDS:
+        population = max(population, config.min_active_agents)  # undoes the fall at the start of the cut-off
     return replace(
         forecast,
-        population=max(active_count, min(forecast.population, lowest_population)),
+        population=population,
         arrival_seconds=arrival_seconds,
         reference_rounds=reference_rounds,
     )
