@@ -65,3 +65,4 @@ The design and the weights were fixed before the first look, at three fleet hour
 
 Cost missed. Three sets of lower weights all had about -7.3 / -60 / +4 on training days, and the product has 1.1, 3 and 0.06. So the manual's days are not entirely unseen, though its seeds and homes are.
 Seeds 7100 to 7106 then met the goals for cost and event load. Their peaks were +0.3, +0.7, -1.7, +1.0, +1.1, -3.2 and -1.4%.
+With `peak_charge = 3.6`, chosen after those runs, seeds 7201 to 7203 met all three goals: -5.6 / -51.0 / -3.9, -5.6 / -51.0 / -1.5 and -5.6 / -51.5 / -1.6. The attacks and the independent plants were measured with 3.
