@@ -108,3 +108,6 @@ Deriving the reweighted Gram matrix from the first one gave 0.67 s, with the sam
 The archive indexes decisions by agent, so in a large, old archive each row of a round dirties its own page. Inserting 12,500 rows for 600,000 agents took 0.11 to 0.14 s with 2 earlier
 decisions each, and 0.32 to 0.36 s with 60, on a busy machine. Pages of 1 KB with a 128 MB cache gave 0.17 to 0.22 s. Committing the entry before its index would take this off the path,
 but needs a new archive format, and was not built.
+
+At 3,000 rows the p99 is that of the slowest round: about 0.1 s for the step, 0.03 s for the append and 0.13 s for the acknowledgements. It met the goal in one of three final runs,
+and took 0.21 s in one run on a newer processor. At 12,500 rows, the host withheld CPU time around the run that took 0.83 s. So it did in the six-hour simulation.
