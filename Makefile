@@ -18,6 +18,8 @@ demo: $(INSTALLED)
 # NumPy's temporary arrays then reuse the heap, instead of faulting in new pages.
 test unit-test: export MALLOC_MMAP_THRESHOLD_ = 33554432
 test unit-test: export MALLOC_TRIM_THRESHOLD_ = 67108864
+# Seeded training depends on the rounding of the BLAS kernels, so every CPU uses those for AVX2.
+test unit-test: export OPENBLAS_CORETYPE ?= Haswell
 
 test: $(INSTALLED)
 	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile

@@ -217,3 +217,9 @@ violations, one per promise, in the history of seed 41.
 
 It first seemed to miss the stale read. The plant had lowered a reply from version 233 to 228, but its request had left 36 s earlier, at version 224,
 so that was no violation. Slow links hardly test `latest_version`; the fast agents and the probes do.
+
+## A race in the test of a moved replica
+
+`test_dead_machine_is_replaced_at_a_new_address` failed once on a loaded machine, and the harness hid the error. It recurred in 2 of 20 runs: the
+test's own writer loaded the dead replica's new key with its old certificate, while `move_replica` replaced them. The writer now skips a stopped
+replica whose credentials do not load, as it does when that replica refuses the connection.

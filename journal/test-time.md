@@ -24,3 +24,13 @@ disabled the collector until `run_process`, which the archiver never calls, so t
 
 **Left.** Before these changes, a cluster took 16 CPU seconds to start, and 0.75 of a core while idle. The slowest tests are the two of the
 attack matrix, at 65 s together.
+
+## Tests that depend on their seed
+
+With OpenBLAS's AVX-512 kernels, three seeded learning tests failed, because other rounding acts like another seed. `make test` now selects the AVX2 kernels.
+That makes the runs repeatable, but two limits remain marginal. They were not loosened.
+
+| Test | Limit | Seeds 0 to 7 |
+|---|---|---|
+| `test_takeover_is_rolled_back` | The restored gain exceeds 0.75 | 0.74 to 0.83; two fail. All eight roll back in time |
+| `test_fleet_corrects_shifted_ranges` | The fleet leaves under 0.6 of the learner's error | 0.39 to 0.73; three fail |

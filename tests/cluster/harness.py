@@ -10,6 +10,7 @@ import time
 from fleetgrad.coordinator.entries import OperatorPause, decode_entry, hash_entry
 from fleetgrad.coordinator.state import apply_entry, create_entry
 from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.errors import InputError
 from fleetgrad.server.connections import create_etcd_client, create_session, open_commit_log
 from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.storage.archive import Archive
@@ -76,7 +77,9 @@ class StorageCluster(LocalCluster):
             if time.monotonic() > deadline:
                 raise NoQuorumError(f"no commit within {timeout_seconds} s")
             for name in names or self.running_names:
-                with contextlib.suppress(NoQuorumError):
+                # This client borrows the replica's key and certificate, which a move replaces one by one.
+                credential_errors = () if name in self.running_names else (InputError,)
+                with contextlib.suppress(NoQuorumError, *credential_errors):
                     self.call_log(name, append_entries)
 
     @contextlib.contextmanager
@@ -97,7 +100,8 @@ class StorageCluster(LocalCluster):
         finally:
             stop_requested.set()
             thread.join()
-        assert not errors
+        if errors:
+            raise errors[0]
 
     def list_members(self, name):
         async def fetch():
