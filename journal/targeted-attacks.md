@@ -113,3 +113,42 @@ target's. On 8e6c3c9, the workshops then retained 0.89 instead of 0.92, but `gra
 `python experiments/step_bound.py fleet.attack=graded_costliest_episodes hours=0.75 seed=72` measures 90 rounds. The first theorem bounded only `e = d - P h`,
 and the manual called that what adversaries can add. But they also choose `P`: the attack changed `d` by 1.85 times that bound in the median round, and by up to 4.5 times.
 The ball in docs/algorithm.md includes `P`. On 8e6c3c9 its median radius is 0.068, and the attack reaches 76% of it, and 85% at most.
+
+## An independent check of the proofs
+
+The ball is correct. In 1,500 random rounds through `aggregate_rows`, with 5 to 384 rows, up to 70% adversaries and some refused rows, `d` reached 0.9999 of the radius and never left it.
+We repeated that after the covariance was rewritten. Four statements around it were wrong or incomplete:
+
+| Statement | Finding |
+|---|---|
+| Adversaries shift the honest weights "through the medians" | Also through the coalition search. On `year.toml`, graded rows moved `h` by 0.03 in the median round and by up to 0.076, where its norm is 0.12 |
+| They control an interval of `t c` times the gain and the diameter | Only for a given `t`. Stage 8 takes `t` from `d`, and `t` also scales the trusted part. In single rounds the attack halved or doubled it |
+| A plain mean allows 0.22 | That compared a displacement with a radius. The radius is the adversaries' share |
+| `loss_bound` has 97.5% confidence | Against 38,400 episodes, it held in 83% to 99% of checks of versions that had lost return. A sample that lacks the few costly days has both a low mean and a low variance |
+
+The first six rounds of a full-size run have 475 to 919 rows, so the theorem does not cover them, and 27% to 40% of those rows are adversarial.
+
+## Attacks on the scaled direct term and the votes
+
+[margin-on-homes.md](margin-on-homes.md) made the direct term ten times smaller on buildings, so we aimed at the votes. Each cell is the lowest retained gain of one run on seed 9311, from 20 minutes on.
+Runs lasted 0.3 to 3 hours. Two similar policies on homes differ with a standard error of 0.017 on 16,000 episodes, which the first screen used. The others used 32,000.
+
+| Strategy | 75% retained, an interim homes model: homes; year | e5a319c: homes; year | Weighted, shrunk votes with a memory: homes; year |
+|---|---|---|---|
+| `graded_cooling_events` | 0.953 | 0.973 | 0.968 |
+| `graded_descent` | 1.012; 0.985 | | |
+| `graded_discomfort` | 0.949; 0.992 | 0.978 | 0.971 |
+| `graded_measured_descent` | 0.932 | 0.990 | |
+| Pulses: push the opposite way, and then towards the harm for the 5 to 14 rounds before an evaluation | 0.996; 0.983 | | |
+| Graded rows whose noise carries votes | 0.952; 0.975 | | |
+| Equal votes for members that persistently favour event load | **0.943**; 0.980 | 0.984 | Not run; 0.998 |
+| Such votes with noise, for up to six targets | | 0.973; 0.977 | 0.990; 0.981 |
+| Votes for the members that least resemble the fleet | | 0.996; 0.984 | |
+| Noisy votes below the learner's secret drift limits (`voting_*`) | | | 0.977; 0.979 |
+| The same, with real members' rows as the noise | | | 0.980; 0.981 |
+
+- A member's row mostly reflects its days, which are drawn anew. So `voting_*` regresses a member's harm on one set of days on its row from another.
+  Equal votes had no coalition weight but counted in full, and the gain was still falling at 0.943. Weighting and shrinking the votes removed that.
+- **Wrong guess:** that pulses would turn the drift weights against the honest rows, which continue the earlier change when they oppose the harm. They were no stronger than a steady push.
+- No strategy broke the margin of the final design in these screens. With 70% adversaries, noisy votes kept 0.976 on homes and 0.954 on `year.toml`.
+- When the learner began to take its drift limits from new members only, `limit_drift` still used all members. We corrected it before the matrix, because it could have weakened `subgroup` and `voting_*`.
