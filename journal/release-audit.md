@@ -191,6 +191,14 @@ Firmware that follows the listener would have stopped late.
   So the detection is not weaker, but a decline that settles within the tolerance is still missed. It is outside the promise, and not fixed.
 - The fleet of 0.4.0 ended 100 s late, and again could not write its report.
 
+## Second run of `disks`, on `dc20687`
+
+The schedule, the seed and the checkers were the same, and `docs/promises.md` has the figures. 636 leases ended by expiry or a restart, with no violation.
+Without the `MALFORMED` outcomes from before the last 0.4.0 replica's upgrade, `checker.py` finds nothing in either run. `versions verify` passed on every cluster.
+
+The second revocation began 2 s before a power loss of all replicas, and failed with exit code 1. So only the first run tests a revocation that is on just two disks.
+A later commit changed the population after a sudden cut-off, and was not audited on separate machines.
+
 ## Other checks
 
 - **An update with an unchanged events file was refused on every upgraded cluster** whose file has events after `last_day`, as the earlier releases' own example does. Their jobs do not record such events,
