@@ -78,9 +78,13 @@ class StorageCluster(LocalCluster):
                 raise NoQuorumError(f"no commit within {timeout_seconds} s")
             for name in names or self.running_names:
                 # This client borrows the replica's key and certificate, which a move replaces one by one.
-                credential_errors = () if name in self.running_names else (InputError,)
-                with contextlib.suppress(NoQuorumError, *credential_errors):
-                    self.call_log(name, append_entries)
+                was_running = name in self.running_names
+                try:
+                    with contextlib.suppress(NoQuorumError):
+                        self.call_log(name, append_entries)
+                except InputError as error:
+                    if was_running or "cannot load credentials_directory" not in str(error):
+                        raise
 
     @contextlib.contextmanager
     def commit_continuously(self):

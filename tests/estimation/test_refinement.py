@@ -44,7 +44,8 @@ def test_refinement_gains_on_other_weather_and_is_the_same_on_a_device_as_in_a_b
     proposal, refined = refine_schedule(create_check())
     is_accepted = np.isfinite(refined.ratings)
     assert is_accepted.mean() > 0.8
-    # Both are negative. A sum would be dominated by the coldest days' unavoidable peak charge.
+    # Both sums are negative, and dominated by the coldest days' unavoidable peak charge.
+    assert refined.ratings[is_accepted].sum() / proposal.ratings[is_accepted].sum() < 0.95
     assert (refined.ratings / proposal.ratings)[is_accepted & (proposal.ratings < -0.1)].mean() < 0.9
     assert np.abs(refined.actions - proposal.actions).max() <= MAX_ACTION_CHANGE + 1e-12
     _, single = refine_schedule(create_check(MEMBERS[7:8]))

@@ -197,9 +197,12 @@ def draw_two_member_types():
     return clip_rows(member_rows)
 
 
-def test_members_that_the_rows_resemble_have_the_highest_scores():
+def test_members_that_the_rows_resemble_have_the_highest_scores(monkeypatch):
+    monkeypatch.setattr("fleetgrad.learning.optimizer.member_selection.MAX_RANK_BONUS", 0)
     scores = score_members(clip_rows(draw_rows(250, signal=0) + AXES[70]), draw_two_member_types())
     assert scores[::2].min() > scores[1::2].max()
+    selected = select_members(clip_rows(draw_rows(250, signal=0) + AXES[70]), draw_two_member_types())
+    assert sorted(selected) == list(range(0, 100, 2))
 
 
 def test_rows_without_weight_do_not_choose_members():

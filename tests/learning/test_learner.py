@@ -166,6 +166,10 @@ def test_corrective_steps_limit_the_overshoot_before_feedback_arrives(monkeypatc
         fleet.train_policy(6, lag=12)
         errors[step_count] = 1 - min(fleet.evaluate_gain(version) for version in list(fleet.versions)[3:])
     assert errors[2] < errors[0] / 2
+    monkeypatch.undo()
+    fleet = Fleet(corrective_steps=2, max_drift_divergence=10)
+    fleet.train_policy(6, lag=12)
+    assert 1 - min(map(fleet.evaluate_gain, list(fleet.versions)[3:])) < errors[0] / 2
 
 
 @pytest.mark.parametrize(("slope", "expected"), [(0, 0), (1, 0.125)])
