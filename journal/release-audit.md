@@ -193,11 +193,13 @@ Firmware that follows the listener would have stopped late.
 
 ## Second run of `disks`, on `dc20687`
 
-The schedule, the seed and the checkers were the same, and `docs/promises.md` has the figures. 636 leases ended by expiry or a restart, with no violation.
+The schedule, the seed and the checkers were the same, with 426,814, 434,609 and 242,744 requests. 636 leases ended by expiry or a restart, with no violation.
 Without the `MALFORMED` outcomes from before the last 0.4.0 replica's upgrade, `checker.py` finds nothing in either run. `versions verify` passed on every cluster.
 
-The second revocation began 2 s before a power loss of all replicas, and failed with exit code 1. So only the first run tests a revocation that is on just two disks.
-A later commit changed the population after a sudden cut-off, and was not audited on separate machines.
+The second revocation began 2 s before a power loss of all replicas, and failed with exit code 1. So this run does not test a revocation that is on just two disks.
+
+A third run, on `0743683`, covers the population rule of `96b110b` with the same schedule, seed and checkers. `docs/promises.md` has its figures. It found only the earlier releases' known violations, both revocations succeeded, and `versions verify` passed on every cluster.
+The fleet of 0.4.0 died of SIGSEGV at 41 s, during the first power loss of all replicas, probably from the defect in `address-families.md`. Only the hostile clients and the 40 devices remained, so that cluster reached 17 versions instead of 68. The run was not repeated.
 
 ## Other checks
 
