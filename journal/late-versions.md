@@ -41,6 +41,10 @@ It did recur. The final code took 16, 13, 16, 29, 12 and 13 s in one run. With f
 and 17, 19, 14, 17, **45** and **37** s at the default lag limit. In each miss, an overdue round paused with 86 to 98 of its 130 rows, and the next round
 waited again. In three of them, a paused round's slots stayed open, which raised the requirement to about 237.
 
+To separate the code from the shared machine, each cluster then got four cores of its own, with restarts 26, 21 and 26 s before a round on two seeds.
+The final code took 19, 15, 26, 20, 17 and 23 s, and commit 9fee337 took 20, 14, 15, 20, 15 and 14 s. So there was no miss, but by the third outage the final
+code has about 20 fewer rows in the waiting round. The cause was not found.
+
 ## Partitions
 
 The report was 22 to 25 s. It did not appear with etcd 3.4.16 (0.4 to 1.5 s), nor with 3.5.30 after partitions of 30 s (3.6 to 4.4 s
