@@ -8,11 +8,12 @@ forecast and the announced events. It applies the temperature that the plan reac
 
 import sys
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 from scipy.optimize import minimize
 
-from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.fitting import create_nameplate_models
@@ -69,7 +70,8 @@ def run_controller(plant, buildings):
 
 
 if __name__ == "__main__":
-    task, members = BuildingTask(EnvironmentConfig()), np.arange(int(sys.argv[1]) if sys.argv[1:] else 2000)
+    task = BuildingTask(load_scenario(Path("scenarios/murrow.toml"), []).job.environment)
+    members = np.arange(int(sys.argv[1]) if sys.argv[1:] else 2000)
     true = task.create_problem("evaluation", members, members)
     nameplate = true.buildings.nameplate
     sources = {
