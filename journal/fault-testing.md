@@ -223,3 +223,9 @@ so that was no violation. Slow links hardly test `latest_version`; the fast agen
 `test_dead_machine_is_replaced_at_a_new_address` failed once on a loaded machine, and the harness hid the error. It recurred in 2 of 20 runs: the
 test's own writer loaded the dead replica's new key with its old certificate, while `move_replica` replaced them. The writer now skips a stopped
 replica whose credentials do not load, as it does when that replica refuses the connection.
+
+## Four suites at once starved the walkthrough
+
+CI ran four suites together, each sized to all 32 cores, at a load average above 120. In one of two such runs, the walkthrough's fleet, which runs at 12 times real time, committed
+5 versions in 34 rounds. That left too few rows to rank the adversaries first, though no device was accused. The suites now run in turn, and no test changed.
+The shorter windows after a shortage of rows (carrier-outages.md) may have deepened the starvation; that was not isolated.
