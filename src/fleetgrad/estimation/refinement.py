@@ -8,7 +8,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
-from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem, Transition
+from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlProblem
 
 MAX_ACTION_CHANGE = 1.5 / SETPOINT_RANGE
 _STEP_COUNT = 12
@@ -40,11 +40,8 @@ def limit_season_peak(problem: ControlProblem, season_peaks: FloatArray) -> None
 
 def compute_action_gradients(problem: ControlProblem, actions: FloatArray) -> FloatArray:
     """Return the derivative of each row's return with respect to `actions`, with shape (24, rows)."""
-    states, transitions = [problem.initial_state], list[Transition]()
-    for hour in range(HOUR_COUNT):
-        discomfort = transitions[-1].discomfort if hour else 0.0
-        transitions.append(problem.advance_hour(hour, states[-1], actions[hour], discomfort))
-        states.append(transitions[-1].state)
+    transitions = problem.run_schedule(actions)
+    states = [problem.initial_state, *(transition.state for transition in transitions)]
     gradients, ones = np.empty_like(actions), np.ones(actions.shape[1])
     carried_gradients = np.zeros((len(states[0]) + 1, len(ones)))
     for hour in reversed(range(HOUR_COUNT)):

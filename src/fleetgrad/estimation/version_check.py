@@ -143,6 +143,15 @@ class TodayCheck:
         """The policy observes the same forecast, prices, events and occupancy as it will in the building."""
         return RatingDays(self._vary_weather(_TODAY_SEEDS), len(_TODAY_SEEDS))
 
+    @cached_property
+    def _season_peaks(self) -> FloatArray:
+        return self.task.estimate_season_peaks(self.today.is_heating)
+
+    @cached_property
+    def _min_ratings(self) -> FloatArray:
+        edge_ratings = self.days.run_schedule(plan_band_edge).ratings
+        return edge_ratings - _MAX_REFINED_DEFICIT * self.days.compute_tolerances(edge_ratings)
+
     def continue_proposal(self, proposal: Proposal, limits: ActionLimits) -> Proposal:
         """Return the occupant's own `proposal`, rated so that it compares with refined ones."""
         if not self.task.nameplate.is_home:
@@ -155,16 +164,13 @@ class TodayCheck:
             return list(proposals)
         count, actions = len(proposals), np.hstack([proposal.actions for proposal in proposals])
         problem = self._vary_weather(_REFINEMENT_SEEDS, count)
-        season_peaks = self.task.estimate_season_peaks(self.today.is_heating)
-        limit_season_peak(problem, np.tile(season_peaks, count).repeat(len(_REFINEMENT_SEEDS)))
+        limit_season_peak(problem, np.tile(self._season_peaks, count).repeat(len(_REFINEMENT_SEEDS)))
         day_count = len(self.task.midnight_temperatures) // len(self.midnight_temperatures)
         max_change = MAX_ACTION_CHANGE * min(day_count / _TRUSTED_DAY_COUNT, 1)
         refined = refine_actions(problem, actions, max_change, *np.tile(limits, count))
-        edge_ratings = self.days.run_schedule(plan_band_edge).ratings
-        min_ratings = edge_ratings - _MAX_REFINED_DEFICIT * self.days.compute_tolerances(edge_ratings)
         results = map(self.days.run_actions, np.hsplit(refined, count))
         return [
-            result._replace(ratings=np.where(proposal.ratings >= min_ratings, result.ratings, -np.inf))
+            result._replace(ratings=np.where(proposal.ratings >= self._min_ratings, result.ratings, -np.inf))
             for proposal, result in zip(proposals, results, strict=True)
         ]
 
