@@ -11,10 +11,8 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
-from fleetgrad.coordinator.entries import Enrolment, EntryBody, Quarantine, Revocation
 from fleetgrad.coordinator.rollback import RESTORE_REASON, create_restore
-from fleetgrad.coordinator.rollout import change_rollout, create_rollout, find_share
-from fleetgrad.coordinator.state import create_entry
+from fleetgrad.coordinator.rollout import change_rollout, find_share
 from fleetgrad.deployment.backup import (
     ARCHIVE_FILE,
     BackupSource,
@@ -24,9 +22,9 @@ from fleetgrad.deployment.backup import (
     report_file_errors,
 )
 from fleetgrad.deployment.creation import create_cluster
+from fleetgrad.deployment.receipt_replay import append_body, collect_receipts, replay_receipts
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import compute_agent_id, derive_public_key
-from fleetgrad.server.admin.client.receipts import Receipt, read_receipts
+from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably
 from fleetgrad.server.tls import HandshakeTimeoutError, verify_server_certificate
@@ -91,65 +89,6 @@ def _check_source_is_stopped(source: BackupSource) -> None:
                 )
 
 
-def _append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
-    archive.append_entries([create_entry(archive.state, body, unix_time)])
-
-
-def _apply_receipts(archive: Archive, receipts: Sequence[Receipt], unix_time: float) -> tuple[int, int]:
-    """Return how many devices were enrolled or changed, and how many revoked."""
-    backup_position = (archive.state.version, archive.head_index)
-    enrolled_names: set[str] = set()
-    for receipt in receipts:
-        if receipt.enrolled_devices and receipt.position > backup_position:
-            _append_body(archive, Enrolment(receipt.enrolled_devices), unix_time)
-            enrolled_names.update(device.name for device in receipt.enrolled_devices)
-    revoked_count = 0
-    for receipt in receipts:  # A revocation is permanent, so its position does not matter.
-        records = archive.agents.find_agents("agent_id", list(map(compute_agent_id, receipt.revoked_names)))
-        if agent_indexes := sorted(
-            record.agent_index for record in records.values() if not record.is_revoked
-        ):
-            _append_body(archive, Revocation(agent_indexes, receipt.reason), unix_time)
-            revoked_count += len(agent_indexes)
-    return len(enrolled_names), revoked_count
-
-
-def _apply_quarantines(archive: Archive, later_receipts: Sequence[Receipt], unix_time: float) -> None:
-    for receipt in later_receipts:
-        records = archive.agents.find_agents(
-            "agent_id", list(map(compute_agent_id, receipt.quarantine_names))
-        )
-        if agent_indexes := sorted(record.agent_index for record in records.values()):
-            body = Quarantine(
-                agent_indexes, receipt.is_release, archive.state.quarantine_index, receipt.reason
-            )
-            _append_body(archive, body, unix_time)
-
-
-def _apply_rollouts(archive: Archive, later_receipts: Sequence[Receipt]) -> None:
-    """Each entry gets its original time, from which `rollout report` takes the start of a stage."""
-    key = (archive.state.rollout or create_rollout(1.0)).key
-    for receipt in later_receipts:
-        if receipt.rollout:
-            _append_body(
-                archive, msgspec.structs.replace(receipt.rollout, key=key), receipt.rollout_unix_time
-            )
-
-
-def _choose_source_version(archive: Archive, later_receipts: Sequence[Receipt]) -> int:
-    versions = (receipt.rollback_source_version for receipt in reversed(later_receipts))
-    return next((v for v in versions if v is not None and archive.has_version(v)), archive.state.version)
-
-
-def _collect_receipts(
-    source: BackupSource | None, directories: Sequence[Path], public_key: bytes
-) -> list[Receipt]:
-    for directory in directories:
-        if not directory.is_dir():
-            raise InputError(f"receipts={directory} is not a directory")
-    return read_receipts([*directories, *([Path(source.receipts_directory)] if source else [])], public_key)
-
-
 def restore_backup(
     backup_directory: Path,
     cluster_directory: Path,
@@ -168,7 +107,7 @@ def restore_backup(
         private_key, source = read_server_key(backup_directory), read_source(backup_directory)
         if source is not None and not allows_running_original:
             _check_source_is_stopped(source)
-        receipts = _collect_receipts(source, receipts_directories, derive_public_key(private_key))
+        receipts = collect_receipts(source, receipts_directories, derive_public_key(private_key))
         create_directory_durably(cluster_directory.absolute().parent, 0o777)
         with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
             path = Path(temporary_directory) / ARCHIVE_FILE
@@ -177,23 +116,19 @@ def restore_backup(
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)
-                backup_position = (backup_version, archive.head_index)
-                later_receipts = [receipt for receipt in receipts if receipt.position > backup_position]
-                counts = _apply_receipts(archive, receipts, now)
-                _apply_quarantines(archive, later_receipts, now)
-                _apply_rollouts(archive, later_receipts)
-                _append_body(
+                replay = replay_receipts(archive, receipts, now)
+                append_body(
                     archive, change_rollout(archive.state.rollout, 0.0, {}, False, RESTORE_REASON), now
                 )
-                source_version = _choose_source_version(archive, later_receipts)
-                _append_body(archive, create_restore(archive, now, source_version), now)
+                append_body(archive, create_restore(archive, now, replay.source_version), now)
                 report = RestoreReport(
                     backup_version,
-                    source_version,
+                    replay.source_version,
                     archive.state.version,
                     backup_time,
                     len(receipts),
-                    *counts,
+                    replay.enrolment_count,
+                    replay.revocation_count,
                     find_share(archive.state.rollout, {}).fraction,
                 )
             create_cluster(cluster_directory, path, addresses, None if replaces_server_key else private_key)
