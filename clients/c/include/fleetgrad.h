@@ -9,7 +9,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-#define FG_RELEASE {0, 6, 0}
+#define FG_RELEASE {0, 7, 0}
 #define FG_LEASE_SECONDS (96 * 3600L)
 
 enum {
