@@ -194,10 +194,11 @@ def release_devices(
 ) -> None:
     """End the quarantine of devices. A revoked device stays revoked."""
     client = AdminClient(directory)
-    devices = _select_devices(client, names, label, file)
-    names = [device.name for device in devices if device.is_quarantined]
-    client.set_quarantine(names, is_release=True, reason=reason)
-    counts = {"released_count": len(names), "not_quarantined_count": len(devices) - len(names)}
+    read_index, devices = client.get_read_index(), _select_devices(client, names, label, file)
+    # Every device is named, so that repeating an interrupted command leaves its receipt.
+    client.set_quarantine([d.name for d in devices], is_release=True, reason=reason, read_index=read_index)
+    released_count = sum(device.is_quarantined for device in devices)
+    counts = {"released_count": released_count, "not_quarantined_count": len(devices) - released_count}
     print_result(counts | {"still_revoked_count": sum(device.is_revoked for device in devices)}, as_json)
 
 

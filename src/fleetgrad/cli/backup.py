@@ -48,6 +48,12 @@ def restore_backup(
     allows_running_original: Annotated[
         bool, typer.Option("--allow-running-original", help="Test a backup while its cluster runs.")
     ] = False,
+    # Off by default because the restore then undoes confirmed changes. Turn it on if the failed receipts
+    # cannot be repaired, and repeat their changes (journal/operator-6-revocation-without-enrolment.md).
+    skips_failed_receipts: Annotated[
+        bool,
+        typer.Option("--skip-failed-receipts", help="Only list the receipts that cannot be read or applied."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a backup. Devices keep their keys."""
@@ -60,6 +66,7 @@ def restore_backup(
         replaces_server_key=replaces_server_key,
         receipts_directories=receipts_directories or (),
         allows_running_original=allows_running_original,
+        skips_failed_receipts=skips_failed_receipts,
     )
     scope = "that have no receipt among those read" if report.receipt_count else "(no receipts were found)"
     warning = (

@@ -59,9 +59,10 @@ def set_rollout(
 ) -> None:
     """Commit the share of devices that acts on the policy. The others are the control group."""
     client, labels = AdminClient(directory), parse_assignments(label)
+    read_index = client.get_read_index()
     if labels and next(client.iterate_devices(labels, page_size=1), None) is None:
         raise InputError(f"no device has the labels {format_labels(labels)}")
-    result = client.set_rollout(fraction, labels, keeps_label_shares, reason)
+    result = client.set_rollout(fraction, labels, keeps_label_shares, reason, read_index=read_index)
     print_result({"entry_index": result.head_index, **_describe_rollout(client, as_json)}, as_json)
 
 

@@ -29,9 +29,19 @@ def change_rollout(
     share, shares = LabelShare(labels, fraction), current.label_shares
     if labels or not keeps_label_shares:
         shares = _remove_replaced_shares(_insert_share(shares, share) if fraction else [share, *shares])
-    if len(shares) > MAX_LABEL_SHARE_COUNT and fraction:  # a stop is never refused
-        raise InputError(f"labels={labels} would exceed the limit of {MAX_LABEL_SHARE_COUNT} label shares")
+    # Exclusions do not count, because a stop is never refused and no command removes them in bulk.
+    if _count_positive_shares(shares) > max(
+        MAX_LABEL_SHARE_COUNT, _count_positive_shares(current.label_shares)
+    ):
+        raise InputError(
+            f"labels={labels} would exceed the limit of {MAX_LABEL_SHARE_COUNT} label shares above 0; "
+            "`rollout set` without --label replaces them"
+        )
     return Rollout(current.key, current.fraction if labels else fraction, shares, reason)
+
+
+def _count_positive_shares(shares: Iterable[LabelShare]) -> int:
+    return sum(share.fraction > 0 for share in shares)
 
 
 def _intersect_shares(shares: Iterable[LabelShare], labels: dict[str, str]) -> list[LabelShare]:

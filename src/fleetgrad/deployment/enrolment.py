@@ -105,7 +105,7 @@ def enrol_from_file(
     """Check the whole file, then write any provisioning files, and only then commit."""
     table = read_table(path, ["name"])
     rows, label_columns = _read_rows(table), _get_label_columns(table)
-    read_index = client.get_head_index()
+    read_index = client.get_read_index()
     records = client.find_devices(sorted(rows, key=compute_agent_id))  # reads the index sequentially
     changes, keyless_devices, updated_count = [], [], 0
     device_rows = DeviceRows(table)
@@ -118,9 +118,9 @@ def enrol_from_file(
                 problem = f"{name!r} is enrolled with another key; pass --replace-keys to rotate it"
                 raise table.create_error(row_index, "public_key", problem)
             labels = {k: v for k, v in record.labels.items() if k not in label_columns} | device.labels
-            if public_key != enrolled_key or labels != record.labels:
-                changes.append(Device(name, public_key, labels))
-                updated_count += 1
+            # An unchanged device is sent too: an interrupted run may have committed it without a receipt.
+            changes.append(Device(name, public_key, labels))
+            updated_count += public_key != enrolled_key or labels != record.labels
         elif device.public_key:
             changes.append(device)
         elif problem := device_rows.find_problem(row_index):
@@ -147,11 +147,6 @@ def enrol_from_file(
                 provisioner.check_no_key_was_lost(names)
             keys = provisioner.provision_devices(names)
             changes += [Device(d.name, key, d.labels) for d, key in zip(keyless_devices, keys, strict=True)]
-            # An interrupted run may have committed its files' keys without writing the receipt.
-            unchanged_names = records.keys() - {device.name for device in changes}
-            changes += [
-                convert_record(records[n]) for n in unchanged_names if provisioner.get_path(n).exists()
-            ]
             try:
                 changed_count = commit_changes()
             except InputError:
@@ -177,13 +172,15 @@ def rotate_device_key(
 
     A repeated call commits the file that an interrupted one wrote.
     """
-    read_index, device = client.get_head_index(), client.get_device(name)
+    read_index, device = client.get_read_index(), client.get_device(name)
     if device.is_revoked:
         raise InputError(f"name={name!r} is revoked; enrol the device under a new name, with a new key")
     with contextlib.ExitStack() as stack:
         if isinstance(key_source, Path):
             provisioner = stack.enter_context(open_provisioner(client, key_source))
             if provisioner.read_public_key(name) == bytes.fromhex(device.public_key):
+                # This changes nothing, but leaves the receipt that an interrupted call may have omitted.
+                client.enrol_devices([convert_record(device)], read_index=read_index)
                 raise InputError(
                     f"{provisioner.get_path(name)} exists and has the enrolled key; "
                     "choose another --output-directory to replace that key"

@@ -1,89 +1,171 @@
 """Repeating the receipted changes that a backup lacks."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import Enrolment, EntryBody, Quarantine, Revocation
-from fleetgrad.coordinator.rollout import create_rollout
+from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
+from fleetgrad.coordinator.rollback import RESTORE_REASON
+from fleetgrad.coordinator.rollout import change_rollout, create_rollout
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.deployment.backup import (
-    BackupSource,
-)
+from fleetgrad.deployment.backup import BackupSource
+from fleetgrad.deployment.missed_receipts import find_missed_changes
+from fleetgrad.deployment.receipt_order import find_rollback_source, order_receipts
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server.admin.changes.devices import convert_record, is_simulated_name
+from fleetgrad.server.admin.changes.writes import create_revocation
 from fleetgrad.server.admin.client.receipts import Receipt, read_receipts
+from fleetgrad.server.admin.documents import DeviceRecord
+from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
 from fleetgrad.storage.archive import Archive
+
+_MAX_LISTED_CHANGE_COUNT = 20
+
+
+class ReceiptFiles(NamedTuple):
+    receipts: dict[Path, Receipt]
+    failures: list[str]
 
 
 class Replay(NamedTuple):
     source_version: int
     enrolment_count: int
     revocation_count: int
+    failures: list[str]
+    """Describes each receipt that could not be read or applied."""
 
 
 def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
     archive.append_entries([create_entry(archive.state, body, unix_time)])
 
 
-def _apply_receipts(archive: Archive, receipts: Sequence[Receipt], unix_time: float) -> tuple[int, int]:
-    """Return how many devices were enrolled or changed, and how many revoked."""
-    backup_position = (archive.state.version, archive.head_index)
-    enrolled_names: set[str] = set()
-    for receipt in receipts:
-        if receipt.enrolled_devices and receipt.position > backup_position:
-            append_body(archive, Enrolment(receipt.enrolled_devices), unix_time)
-            enrolled_names.update(device.name for device in receipt.enrolled_devices)
-    revoked_count = 0
-    for receipt in receipts:  # A revocation is permanent, so its position does not matter.
-        records = archive.agents.find_agents("agent_id", list(map(compute_agent_id, receipt.revoked_names)))
-        if agent_indexes := sorted(
-            record.agent_index for record in records.values() if not record.is_revoked
-        ):
-            append_body(archive, Revocation(agent_indexes, receipt.reason), unix_time)
-            revoked_count += len(agent_indexes)
-    return len(enrolled_names), revoked_count
-
-
-def _apply_quarantines(archive: Archive, later_receipts: Sequence[Receipt], unix_time: float) -> None:
-    for receipt in later_receipts:
-        records = archive.agents.find_agents(
-            "agent_id", list(map(compute_agent_id, receipt.quarantine_names))
-        )
-        if agent_indexes := sorted(record.agent_index for record in records.values()):
-            body = Quarantine(
-                agent_indexes, receipt.is_release, archive.state.quarantine_index, receipt.reason
-            )
-            append_body(archive, body, unix_time)
-
-
-def _apply_rollouts(archive: Archive, later_receipts: Sequence[Receipt]) -> None:
-    """Each entry gets its original time, from which `rollout report` takes the start of a stage."""
-    key = (archive.state.rollout or create_rollout(1.0)).key
-    for receipt in later_receipts:
-        if receipt.rollout:
-            append_body(archive, msgspec.structs.replace(receipt.rollout, key=key), receipt.rollout_unix_time)
-
-
-def _choose_source_version(archive: Archive, later_receipts: Sequence[Receipt]) -> int:
-    versions = (receipt.rollback_source_version for receipt in reversed(later_receipts))
-    return next((v for v in versions if v is not None and archive.has_version(v)), archive.state.version)
-
-
 def collect_receipts(
     source: BackupSource | None, directories: Sequence[Path], public_key: bytes
-) -> list[Receipt]:
+) -> ReceiptFiles:
     for directory in directories:
         if not directory.is_dir():
             raise InputError(f"receipts={directory} is not a directory")
-    return read_receipts([*directories, *([Path(source.receipts_directory)] if source else [])], public_key)
+    if source and (path := Path(source.receipts_directory)).exists():  # the first receipt creates it
+        directories = [*directories, path]
+    results = [read_receipts(directory, public_key) for directory in directories]
+    unique_items = {path.name: (path, r) for receipts, _ in results for path, r in receipts.items()}
+    return ReceiptFiles(dict(unique_items.values()), [text for _, failures in results for text in failures])
 
 
-def replay_receipts(archive: Archive, receipts: Sequence[Receipt], unix_time: float) -> Replay:
-    later_receipts = [r for r in receipts if r.position > (archive.state.version, archive.head_index)]
-    counts = _apply_receipts(archive, receipts, unix_time)
-    _apply_quarantines(archive, later_receipts, unix_time)
-    _apply_rollouts(archive, later_receipts)
-    return Replay(_choose_source_version(archive, later_receipts), *counts)
+class _Replayer:
+    """Appends one entry for each receipt that changes something.
+
+    The cluster of a later epoch may have been restored without some receipts of an earlier one. Its receipts
+    then repeat a replaced key or lack an exclusion, although no operator chose that.
+    """
+
+    def __init__(self, archive: Archive, receipts: Sequence[Receipt]) -> None:
+        self._archive = archive
+        self._first_devices = {d.name: d for receipt in reversed(receipts) for d in receipt.enrolled_devices}
+        self._replaced_keys: set[bytes] = set()
+        self._outdated_keys: set[bytes] = set()
+        self._unseen_exclusions: list[dict[str, str]] = []
+        self.enrolled_names: set[str] = set()
+        self.revocation_count = 0
+
+    def _find_devices(self, names: Sequence[str]) -> dict[str, DeviceRecord]:
+        return {r.name: r for r in find_devices_by_id(self._archive, map(compute_agent_id, names)).values()}
+
+    def _enrol_devices(self, devices: Sequence[Device], reuses_keys: bool, unix_time: float) -> None:
+        records, changes = self._find_devices([device.name for device in devices]), []
+        for device in devices:
+            current = convert_record(records[device.name]) if device.name in records else None
+            if current and device.public_key in self._outdated_keys and not reuses_keys:
+                device = replace(device, public_key=current.public_key)
+            if current and device.public_key != current.public_key:
+                self._replaced_keys.add(current.public_key)
+            if device != current:
+                changes.append(device)
+        if changes:
+            append_body(self._archive, Enrolment(changes), unix_time)
+            self.enrolled_names.update(device.name for device in changes)
+
+    def _set_rollout(self, rollout: Rollout, unix_time: float) -> None:
+        key = (self._archive.state.rollout or create_rollout(1.0)).key
+        append_body(self._archive, replace(rollout, key=key), unix_time)
+        seen_labels = [share.labels for share in rollout.label_shares]
+        self._unseen_exclusions = [labels for labels in self._unseen_exclusions if labels not in seen_labels]
+
+    def apply_receipt(self, receipt: Receipt, unix_time: float) -> list[str]:
+        """Return a description of each change that cannot be applied."""
+        archive, names = self._archive, receipt.revoked_names or receipt.quarantine_names
+        self._enrol_devices(receipt.enrolled_devices, receipt.reuses_keys, unix_time)
+        # An interrupted enrolment gets its receipt only when it is repeated, which may be after this one.
+        late_names = sorted((self._first_devices.keys() & names) - self._find_devices(names).keys())
+        self._enrol_devices([self._first_devices[name] for name in late_names], False, unix_time)
+        records = self._find_devices(names)
+        if receipt.revoked_names and (body := create_revocation(archive, list(records), receipt.reason)):
+            append_body(archive, body, unix_time)
+            self.revocation_count += len(body.agent_indexes)
+        if receipt.quarantine_names and (indexes := sorted(r.agent_index for r in records.values())):
+            quarantine = Quarantine(
+                indexes, receipt.is_release, archive.state.quarantine_index, receipt.reason
+            )
+            append_body(archive, quarantine, unix_time)
+        if receipt.rollout:
+            self._set_rollout(receipt.rollout, unix_time)
+        action = "revocation" if receipt.revoked_names else "release" if receipt.is_release else "quarantine"
+        # A simulated fleet enrols itself at each run, and leaves no receipt of that.
+        return [f"the {action} of {n!r}" for n in names if n not in records and not is_simulated_name(n)]
+
+    def start_epoch(self) -> None:
+        shares = rollout.label_shares if (rollout := self._archive.state.rollout) else ()
+        self._unseen_exclusions += [share.labels for share in shares if not share.fraction]
+        self._outdated_keys |= self._replaced_keys
+
+    def append_unseen_exclusions(self, unix_time: float) -> None:
+        for labels in self._unseen_exclusions:
+            rollout = change_rollout(self._archive.state.rollout, 0.0, labels, False, RESTORE_REASON)
+            append_body(self._archive, rollout, unix_time)
+
+
+def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], cause: str) -> list[str]:
+    paths = {id(receipt): path for path, receipt in files.receipts.items()}
+    descriptions = defaultdict[Path, list[str]](list)
+    for receipt, description in changes:
+        descriptions[paths[id(receipt)]].append(description)
+    return [
+        f"cannot apply change_count={len(texts)} of the receipt {path}, because {cause}: "
+        + ", ".join(texts[:_MAX_LISTED_CHANGE_COUNT])
+        for path, texts in descriptions.items()
+    ]
+
+
+def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> Replay:
+    """Append the receipts that follow `archive`, in their original order and with their original times."""
+    earlier_receipts, epochs = order_receipts(files.receipts.values(), archive.state)
+    missed_changes = list(find_missed_changes(archive, earlier_receipts))
+    # A revocation is permanent, so it also applies out of order.
+    epochs[0][:0] = [receipt for receipt in earlier_receipts if receipt.revoked_names]
+    receipts = [receipt for epoch in epochs for receipt in epoch]
+    # Times must not decrease for `rollout report`, so a receipt without one takes that of its successor.
+    unix_times, min_unix_time = [unix_time], archive.entries.read_entry(archive.head_index).unix_time
+    for receipt in reversed(receipts):
+        unix_times.append(min(max(receipt.unix_time or unix_time, min_unix_time), unix_times[-1]))
+    replayer, unapplied_changes = _Replayer(archive, receipts), []
+    for epoch_index, epoch in enumerate(epochs):
+        if epoch_index:
+            replayer.start_epoch()
+        for receipt in epoch:
+            unapplied_changes += [
+                (receipt, text) for text in replayer.apply_receipt(receipt, unix_times.pop())
+            ]
+    replayer.append_unseen_exclusions(unix_time)
+    source_version = find_rollback_source(archive, receipts)
+    return Replay(
+        archive.state.version if source_version is None else source_version,
+        len(replayer.enrolled_names),
+        replayer.revocation_count,
+        files.failures
+        + _describe_failures(files, unapplied_changes, "the enrolment's receipt is missing")
+        + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it"),
+    )

@@ -46,6 +46,7 @@ class RestoreReport(msgspec.Struct, frozen=True):
     reapplied_revocation_count: int
     rollout_fraction: float
     """Always 0: nothing shows whether a receipt is missing, such as that of an emergency stop."""
+    skipped_receipts: list[str]
 
 
 def _copy_archive(backup_directory: Path, path: Path) -> None:
@@ -97,6 +98,7 @@ def restore_backup(
     replaces_server_key: bool = False,
     receipts_directories: Sequence[Path] = (),
     allows_running_original: bool = False,
+    skips_failed_receipts: bool = False,
 ) -> RestoreReport:
     """Write a new cluster directory that continues the backup's log. The backup is not modified.
 
@@ -107,7 +109,7 @@ def restore_backup(
         private_key, source = read_server_key(backup_directory), read_source(backup_directory)
         if source is not None and not allows_running_original:
             _check_source_is_stopped(source)
-        receipts = collect_receipts(source, receipts_directories, derive_public_key(private_key))
+        files = collect_receipts(source, receipts_directories, derive_public_key(private_key))
         create_directory_durably(cluster_directory.absolute().parent, 0o777)
         with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
             path = Path(temporary_directory) / ARCHIVE_FILE
@@ -116,7 +118,12 @@ def restore_backup(
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)
-                replay = replay_receipts(archive, receipts, now)
+                replay = replay_receipts(archive, files, now)
+                if replay.failures and not skips_failed_receipts:
+                    raise InputError(
+                        f"{'; '.join(replay.failures)}. Pass --receipts with a readable copy of every "
+                        "operator's directory, or pass --skip-failed-receipts and repeat these changes"
+                    )
                 append_body(
                     archive, change_rollout(archive.state.rollout, 0.0, {}, False, RESTORE_REASON), now
                 )
@@ -126,10 +133,11 @@ def restore_backup(
                     replay.source_version,
                     archive.state.version,
                     backup_time,
-                    len(receipts),
+                    len(files.receipts),
                     replay.enrolment_count,
                     replay.revocation_count,
                     find_share(archive.state.rollout, {}).fraction,
+                    replay.failures,
                 )
             create_cluster(cluster_directory, path, addresses, None if replaces_server_key else private_key)
     return report

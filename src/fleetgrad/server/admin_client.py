@@ -1,9 +1,10 @@
 """The administrator's synchronous client. It fails over between replicas."""
 
 import contextlib
+import datetime
 import os
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -28,13 +29,20 @@ from fleetgrad.server.admin.changes.devices import (
     index_devices,
     is_simulated_name,
 )
-from fleetgrad.server.admin.changes.releases import check_releases
+from fleetgrad.server.admin.changes.releases import check_releases, is_request_supported
 from fleetgrad.server.admin.client.job_upload import upload_job
-from fleetgrad.server.admin.client.receipts import RECEIPTS_DIRECTORY, Receipt, write_receipt
+from fleetgrad.server.admin.client.receipts import (
+    RECEIPTS_DIRECTORY,
+    Receipt,
+    defer_write_errors,
+    write_receipt,
+)
 from fleetgrad.server.admin.client.transport import AdminTransport
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
 
 __all__ = ["AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
+
+_MAX_CONCURRENT_WRITE_COUNT = 32
 
 Item = TypeVar("Item")
 Document = TypeVar("Document")
@@ -64,11 +72,18 @@ def _split_into_requests(items: Iterable[Item]) -> Iterator[list[Item]]:
         yield batch
 
 
+def _create_receipt(result: WriteResult, **fields: Any) -> Receipt:
+    return Receipt(result.version, result.head_index, result.unix_time or time.time(), **fields)
+
+
 class AdminClient:
     """Every read reflects all earlier commits, and every write takes effect at most once.
 
     Methods raise `InputError` for an invalid request, and `UnavailableError` if no replica serves it within
     `timeout_seconds`. An instance holds no connection, and may be shared between threads.
+
+    A write fails instead of undoing an entry after its `read_index`, which is the result of `get_read_index`
+    from before the reads on which it depends. The default is the head at the time of the call.
     """
 
     def __init__(
@@ -92,8 +107,32 @@ class AdminClient:
         """Return the replicas' addresses as an agent's `Identity` holds them."""
         return tuple(ReplicaAddress(r.host, r.agent_udp_port, r.agent_http_port) for r in self.replicas)
 
+    def get_read_index(self) -> int:
+        """Return the head as of the time of the call, also if no replica answered until later.
+
+        Only clocks can show that an entry was committed during such a delay, to a resolution of 1 s.
+        """
+        start_unix_time, index = time.time(), self.get_head_index()
+        end_unix_time = int(time.time())
+        if start_unix_time <= end_unix_time:
+            for entry in self.list_admin_entries(_MAX_CONCURRENT_WRITE_COUNT, index):
+                if (
+                    start_unix_time
+                    <= datetime.datetime.fromisoformat(entry.time).timestamp()
+                    <= end_unix_time
+                ):
+                    index = entry.index - 1
+        return index
+
     def _create_write_id(self, after_index: int | None = None) -> api.WriteId:
-        return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_head_index())
+        return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_read_index())
+
+    def _open_receipt_writer(self) -> contextlib.AbstractContextManager[Callable[[Receipt], None]]:
+        public_key = self.get_server_key().public_key
+        return defer_write_errors(partial(write_receipt, self.receipts_directory, public_key))
+
+    def _read_entry(self, index: int) -> Entry:
+        return decode_entry(next(self.iterate_entry_pages(index, index))[0])
 
     def _observe_cluster(
         self, request_type: type[api.GetStatus | api.GetDashboard], schema: type[Document]
@@ -121,12 +160,8 @@ class AdminClient:
 
     def read_job(self, job_index: int | None = None) -> jobs.Job:
         """Return the job at `ClusterStatus.job_index`, by default the current one, with its inputs."""
-
-        def read_entry(index: int) -> Entry:
-            return decode_entry(next(self.iterate_entry_pages(index, index))[0])
-
         return jobs.read_job_entry(
-            read_entry, self.get_status().job_index if job_index is None else job_index
+            self._read_entry, self.get_status().job_index if job_index is None else job_index
         )
 
     def update_job(self, job: jobs.Job, parent_job_index: int, reason: str = "") -> WriteResult:
@@ -145,16 +180,18 @@ class AdminClient:
         labels: Mapping[str, str] = {},
         keeps_label_shares: bool = False,
         reason: str = "",
+        *,
+        read_index: int | None = None,
     ) -> WriteResult:
         """Set the share of the devices with all of `labels` that acts on the policy."""
         if not 0 <= fraction <= 1:
             raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
-        request = api.SetRollout(self._create_write_id(), fraction, dict(labels), keeps_label_shares, reason)
-        server_public_key = self.get_server_key().public_key
-        result = self.send_request(request, WriteResult)
-        rollout = msgspec.structs.replace(self.get_rollout(), key=b"")
-        receipt = Receipt(result.version, result.head_index, rollout=rollout, rollout_unix_time=time.time())
-        write_receipt(self.receipts_directory, server_public_key, receipt)
+        write_id = self._create_write_id(read_index)
+        with self._open_receipt_writer() as save_receipt:
+            request = api.SetRollout(write_id, fraction, dict(labels), keeps_label_shares, reason)
+            result = self.send_request(request, WriteResult)
+            rollout = result.rollout or self._read_entry(result.head_index).body
+            save_receipt(_create_receipt(result, rollout=msgspec.structs.replace(rollout, key=b"")))
         return result
 
     def read_rollout_entries(self) -> list[Entry]:
@@ -253,57 +290,72 @@ class AdminClient:
 
         All of `devices` are validated before the first write. After an interruption, repeat the call.
         `api.EnrolDevices` describes the switches.
-
-        Args:
-            read_index: The head from before the reads on which `devices` depend. The call fails instead of
-                undoing a later change to one of them. The default is the current head.
         """
+        changed_count, read_index = 0, read_index or self.get_read_index()
         unsent_devices = {device.name: device for device in index_devices(devices).values()}
-        server_public_key = self.get_server_key().public_key
-        changed_count, read_index = 0, read_index or self.get_head_index()
-        for batch in _split_into_requests(list(unsent_devices.values())):
-            write_id = self._create_write_id(read_index)
-            result = self.send_request(
-                api.EnrolDevices(write_id, batch, allows_mixed_fleet, reuses_keys), WriteResult
-            )
-            if real_devices := [device for device in batch if not is_simulated_name(device.name)]:
-                receipt = Receipt(result.version, result.head_index, enrolled_devices=real_devices)
-                write_receipt(self.receipts_directory, server_public_key, receipt)
-            for device in batch:
-                del unsent_devices[device.name]
-            if unsent_devices:  # The replica has compared the concurrent entries with this batch only.
-                pages = self.iterate_entry_pages(
-                    read_index + 1, result.head_index - bool(result.device_count)
-                )
-                check_concurrent_enrolments(map(decode_entry, chain.from_iterable(pages)), unsent_devices)
-            changed_count, read_index = changed_count + result.device_count, result.head_index
+        batches = list(_split_into_requests(unsent_devices.values()))
+        switches = allows_mixed_fleet, reuses_keys
+        if len(batches) > 1:
+            self._check_enrolment(batches, self._create_write_id(read_index), switches)
+        with self._open_receipt_writer() as save_receipt:
+            for batch in batches:
+                request = api.EnrolDevices(self._create_write_id(read_index), batch, *switches)
+                result = self.send_request(request, WriteResult)
+                if real_devices := [device for device in batch if not is_simulated_name(device.name)]:
+                    save_receipt(
+                        _create_receipt(result, enrolled_devices=real_devices, reuses_keys=reuses_keys)
+                    )
+                for device in batch:
+                    del unsent_devices[device.name]
+                changed_count += result.device_count
+                if unsent_devices:
+                    read_index = self._advance_read_index(read_index, result, unsent_devices)
         return changed_count
+
+    def _advance_read_index(
+        self, read_index: int, result: WriteResult, unsent_devices: dict[str, Device]
+    ) -> int:
+        """Spare later batches a scan of the earlier ones. Only a replica can compare them with a rollout."""
+        pages = self.iterate_entry_pages(read_index + 1, result.head_index - bool(result.device_count))
+        entries = list(map(decode_entry, chain.from_iterable(pages)))
+        check_concurrent_enrolments(entries, unsent_devices)
+        return next(
+            (e.index - 1 for e in reversed(entries) if isinstance(e.body, Rollout)), result.head_index
+        )
+
+    def _check_enrolment(
+        self, batches: list[list[Device]], write_id: api.WriteId, switches: tuple[bool, bool]
+    ) -> None:
+        if not all(is_request_supported(api.CheckEnrolment, r.release) for r in self.get_status().replicas):
+            return
+        devices_by_kind = {is_simulated_name(device.name): device for device in chain.from_iterable(batches)}
+        mixed_batches = [list(devices_by_kind.values())] if len(devices_by_kind) > 1 else []
+        for batch in batches[1:] + mixed_batches:
+            self.send_request(api.CheckEnrolment(write_id, batch, *switches), WriteResult)
 
     def revoke_devices(self, names: Iterable[str], reason: str = "") -> int:
         """Revoke devices permanently, with their pending submissions. Return how many are newly revoked."""
-        server_public_key, revoked_count = self.get_server_key().public_key, 0
-        for batch in _split_into_requests(names):
-            result = self.send_request(api.RevokeDevices(self._create_write_id(), batch, reason), WriteResult)
-            receipt = Receipt(result.version, result.head_index, revoked_names=batch, reason=reason)
-            write_receipt(self.receipts_directory, server_public_key, receipt)
-            revoked_count += result.device_count
+        revoked_count = 0
+        with self._open_receipt_writer() as save_receipt:
+            for batch in _split_into_requests(names):
+                request = api.RevokeDevices(self._create_write_id(), batch, reason)
+                result = self.send_request(request, WriteResult)
+                save_receipt(_create_receipt(result, revoked_names=batch, reason=reason))
+                revoked_count += result.device_count
         return revoked_count
 
-    def set_quarantine(self, names: Iterable[str], is_release: bool, reason: str = "") -> None:
+    def set_quarantine(
+        self, names: Iterable[str], is_release: bool, reason: str = "", *, read_index: int | None = None
+    ) -> None:
         """Keep the devices' submissions out of every later version, or with `is_release` admit them again."""
-        server_public_key = self.get_server_key().public_key
-        for batch in _split_into_requests(names):
-            result = self.send_request(
-                api.SetQuarantine(self._create_write_id(), batch, is_release, reason), WriteResult
-            )
-            receipt = Receipt(
-                result.version,
-                result.head_index,
-                reason=reason,
-                quarantine_names=batch,
-                is_release=is_release,
-            )
-            write_receipt(self.receipts_directory, server_public_key, receipt)
+        read_index = read_index or self.get_read_index()
+        with self._open_receipt_writer() as save_receipt:
+            for batch in _split_into_requests(names):
+                request = api.SetQuarantine(self._create_write_id(read_index), batch, is_release, reason)
+                result = self.send_request(request, WriteResult)
+                save_receipt(
+                    _create_receipt(result, reason=reason, quarantine_names=batch, is_release=is_release)
+                )
 
     def pause_training(self, reason: str) -> WriteResult:
         if not reason.strip():
@@ -315,12 +367,10 @@ class AdminClient:
 
     def roll_back_policy(self, source_version: int, reason: str = "") -> WriteResult:
         """Commit the weights of `source_version` as a new version. All earlier gradients become stale."""
-        server_public_key = self.get_server_key().public_key
-        result = self.send_request(
-            api.RollBackPolicy(self._create_write_id(), source_version, reason), WriteResult
-        )
-        receipt = Receipt(result.version, result.head_index, rollback_source_version=source_version)
-        write_receipt(self.receipts_directory, server_public_key, receipt)
+        request = api.RollBackPolicy(self._create_write_id(), source_version, reason)
+        with self._open_receipt_writer() as save_receipt:
+            result = self.send_request(request, WriteResult)
+            save_receipt(_create_receipt(result, rollback_source_version=source_version))
         return result
 
     def configure_training(self, settings: Mapping[str, Any]) -> WriteResult:

@@ -168,6 +168,14 @@ class EntryStore:
         assert entry is not None
         return entry
 
+    def find_version_at(self, entry_index: int) -> int:
+        """Return the latest version after the entry at `entry_index`."""
+        statement = "SELECT version FROM versions WHERE entry_index <= ? ORDER BY version DESC LIMIT 1"
+        for (version,) in self._database.fetch_rows(statement, entry_index):
+            self.find_version_entry(version)  # verifies the row
+            return int(version)
+        return 0
+
     def _verify_version_gap(self, version: int) -> int:
         """Verify that a restore skipped `version`, and return the version before the gap."""
         [gap] = self._database.fetch_rows(

@@ -117,7 +117,8 @@ class WriteId(msgspec.Struct, frozen=True):
 
     commit_id: Annotated[bytes, msgspec.Meta(min_length=COMMIT_ID_SIZE, max_length=COMMIT_ID_SIZE)]
     after_index: Index
-    """An index that was committed before the first attempt. Later entries are searched for `commit_id`."""
+    """The last entry that the author can have seen. Later ones are searched for `commit_id`, and the write is
+    refused if it would undo one of them."""
 
 
 class EnrolDevices(_Request, omit_defaults=True):
@@ -129,6 +130,10 @@ class EnrolDevices(_Request, omit_defaults=True):
     """Lets a real-time cluster have both simulated and real devices."""
     reuses_keys: bool = False
     """Accepts a key that a rotation replaced. A revoked device's key is never accepted."""
+
+
+class CheckEnrolment(EnrolDevices):
+    """Fails if `EnrolDevices` would, and commits nothing."""
 
 
 class RevokeDevices(_Request):
@@ -191,6 +196,7 @@ WriteRequest = (
     | UpdateJob
     | SetRollout
     | EnrolDevices
+    | CheckEnrolment
     | RevokeDevices
     | SetQuarantine
     | SetPause

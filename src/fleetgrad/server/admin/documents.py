@@ -4,6 +4,8 @@ import time
 
 import msgspec
 
+from fleetgrad.coordinator.entries import Rollout
+
 UNREPORTED_RELEASE = "0.4.0 or earlier"
 
 
@@ -11,8 +13,13 @@ class WriteResult(msgspec.Struct, frozen=True):
     head_index: int
     """The entry of the write, or the head at which it was found to change nothing."""
     version: int
+    """The latest version at `head_index`."""
     device_count: int
     """The devices that the entry enrols, changes or revokes."""
+    unix_time: float = 0.0
+    """Of the write. 0 from a replica before release 0.7.0."""
+    rollout: Rollout | None = None
+    """The entry's body, if it is one. None from a replica before release 0.7.0."""
 
 
 class PolicyDocument(msgspec.Struct, frozen=True):

@@ -21,6 +21,7 @@ from fleetgrad.coordinator.entries import (
     Reconfiguration,
     Revocation,
     Rollback,
+    Rollout,
     Round,
     encode_entry,
 )
@@ -31,6 +32,7 @@ from fleetgrad.coordinator.rollout import change_rollout
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.changes.conflicts import check_conflicts
 from fleetgrad.server.admin.changes.devices import (
     check_concurrent_enrolments,
     create_collision_error,
@@ -53,14 +55,14 @@ class WritePlan(msgspec.Struct, frozen=True):
 
 
 def _describe_write(archive: Archive, entry: Entry) -> documents.WriteResult:
-    version = entry.step.version if entry.step else archive.state.version
+    version = entry.step.version if entry.step else archive.entries.find_version_at(entry.index)
     match entry.body:
-        case Enrolment(devices=devices):
-            return documents.WriteResult(entry.index, version, len(devices))
-        case Revocation(agent_indexes=agent_indexes):
-            return documents.WriteResult(entry.index, version, len(agent_indexes))
+        case Enrolment(devices=devices) | Revocation(agent_indexes=devices):
+            device_count = len(devices)
         case _:
-            return documents.WriteResult(entry.index, version, 0)
+            device_count = 0
+    rollout = entry.body if isinstance(entry.body, Rollout) else None
+    return documents.WriteResult(entry.index, version, device_count, entry.unix_time, rollout)
 
 
 def _check_fleet_stays_unmixed(archive: Archive, devices: Collection[Device], history: KeyHistory) -> None:
@@ -131,7 +133,7 @@ def _create_enrolment(
     return Enrolment(list(changes.values()))
 
 
-def _create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
+def create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
     """Also revoke the devices that share a key with one of `names`, which releases before 0.5.0 allowed."""
     public_keys = [record.public_key.upper() for record in get_devices(archive, names)]
     rows = archive.connection.execute(
@@ -174,7 +176,7 @@ def _create_body(
         case api.EnrolDevices():
             return _create_enrolment(archive, request, concurrent_entries, key_history)
         case api.RevokeDevices():
-            return _create_revocation(archive, request.names, request.reason)
+            return create_revocation(archive, request.names, request.reason)
         case api.SetQuarantine():
             indexes = sorted(record.agent_index for record in get_devices(archive, request.names))
             return Quarantine(indexes, request.is_release, archive.state.quarantine_index, request.reason)
@@ -220,11 +222,13 @@ def plan_write(
     else:
         body = _create_body(archive, request, concurrent_entries, key_history or KeyHistory())
     if body is None:
-        return WritePlan(documents.WriteResult(state.head_index, state.version, 0))
+        return WritePlan(documents.WriteResult(state.head_index, state.version, 0, time.time()))
+    check_conflicts(archive, request, body, concurrent_entries)
     entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body)
     data = encode_entry(entry)
     try:
         validate_entry(archive, data)
     except ChainError as error:
         raise InputError(f"{type(request).__name__} would make an invalid entry: {error}") from error
-    return WritePlan(_describe_write(archive, entry), data, body)
+    is_dry_run = isinstance(request, api.CheckEnrolment)
+    return WritePlan(_describe_write(archive, entry), None if is_dry_run else data, body)

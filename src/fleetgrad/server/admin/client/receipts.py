@@ -3,26 +3,37 @@
 A restore applies the receipts that are newer than its backup. They hold no secret.
 """
 
-import logging
-import secrets
-from collections.abc import Iterable
+import contextlib
+import hashlib
+import os
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from fleetgrad.coordinator.entries import Device, Rollout
-from fleetgrad.errors import InputError
+from fleetgrad.errors import FleetgradError
 from fleetgrad.server.files import write_file_durably
 
 RECEIPTS_DIRECTORY = "receipts"
+_CHECKSUM_SIZE = 16
+_UNCHECKED_SUFFIX_LENGTH = 8
+"""Before release 0.7.0, a file's stem ended with this many random characters instead of a checksum."""
 
-logger = logging.getLogger(__name__)
+
+class ReceiptWriteError(FleetgradError):
+    """A write is committed, but a restore from an earlier backup would lose it."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
+    """States what was true after the entry at `head_index`, also if the write changed nothing."""
+
     version: int
     head_index: int
+    unix_time: float = msgspec.field(default=0.0, name="rollout_unix_time")
+    """Of the write. Before release 0.7.0, only the receipt of a rollout change had one."""
     enrolled_devices: list[Device] = []
+    reuses_keys: bool = False
     revoked_names: list[str] = []
     reason: str = ""
     quarantine_names: list[str] = []
@@ -30,35 +41,66 @@ class Receipt(msgspec.Struct, frozen=True):
     """True if `quarantine_names` were released."""
     rollout: Rollout | None = None
     """Every share after the change, without the key."""
-    rollout_unix_time: float = 0.0
     rollback_source_version: int | None = None
-
-    @property
-    def position(self) -> tuple[int, int]:
-        """Increases along the log, and also across a restore, which reuses indexes but no version."""
-        return self.version, self.head_index
 
 
 def _get_cluster_prefix(server_public_key: bytes) -> str:
     return server_public_key[:8].hex()
 
 
+def _compute_checksum(content: bytes) -> str:
+    return hashlib.blake2b(content, digest_size=_CHECKSUM_SIZE).hexdigest()
+
+
 def write_receipt(directory: Path, server_public_key: bytes, receipt: Receipt) -> None:
-    """A read-only `directory` must not stop a revocation, so an error is only logged."""
-    name = f"{_get_cluster_prefix(server_public_key)}-{receipt.head_index}-{secrets.token_hex(4)}.msgpack"
-    try:
-        write_file_durably(directory / name, msgspec.msgpack.encode(receipt))
-    except OSError as error:
-        logger.warning("warning: the change is committed, but has no receipt (%s); take a backup", error)
+    content = msgspec.msgpack.encode(receipt)
+    name = f"{_get_cluster_prefix(server_public_key)}-{receipt.head_index}-{_compute_checksum(content)}"
+    write_file_durably(directory / f"{name}.msgpack", content)
 
 
-def read_receipts(directories: Iterable[Path], server_public_key: bytes) -> list[Receipt]:
-    """Return the receipts of one cluster, oldest first."""
-    pattern = f"{_get_cluster_prefix(server_public_key)}-*.msgpack"
-    receipts = []
-    for path in {path.name: path for directory in directories for path in directory.rglob(pattern)}.values():
+@contextlib.contextmanager
+def defer_write_errors(write: Callable[[Receipt], None]) -> Iterator[Callable[[Receipt], None]]:
+    """Yield a wrapper of `write` that fails only at the end, so that a full disk stops no revocation."""
+    errors: list[OSError] = []
+
+    def try_write(receipt: Receipt) -> None:
         try:
-            receipts.append(msgspec.msgpack.decode(path.read_bytes(), type=Receipt))
+            write(receipt)
+        except OSError as error:
+            errors.append(error)
+
+    yield try_write
+    if errors:
+        raise ReceiptWriteError(
+            f"the change is committed, but has no receipt ({errors[0]}); take a backup, or repeat the "
+            "command once the directory is writable"
+        )
+
+
+def _read_receipt(path: Path) -> Receipt:
+    content, checksum = path.read_bytes(), path.stem.rpartition("-")[2]
+    if len(checksum) != _UNCHECKED_SUFFIX_LENGTH and checksum != _compute_checksum(content):
+        raise ValueError("the content does not match the checksum in the file's name")
+    return msgspec.msgpack.decode(content, type=Receipt)
+
+
+def read_receipts(directory: Path, server_public_key: bytes) -> tuple[dict[Path, Receipt], list[str]]:
+    """Return one cluster's receipts below `directory` by path, and a description of each failure."""
+    errors: list[OSError] = []
+    tree = os.walk(directory, onerror=errors.append, followlinks=True)
+    paths = [Path(parent, name) for parent, _, names in tree for name in names]
+    failures = [f"cannot list the receipts in {error.filename}: {error.strerror}" for error in errors]
+    failures += [f"{path} is not a directory" for path in paths if path.name == RECEIPTS_DIRECTORY]
+    prefix, receipts = _get_cluster_prefix(server_public_key), {}
+    own_paths = [path for path in paths if path.match(f"{prefix}-*.msgpack")]
+    if not own_paths and any(path.match("*-*-*.msgpack") for path in paths):
+        failures.append(
+            f"no receipt in {directory} has prefix={prefix}, so they are another cluster's, "
+            "or the server key was replaced or is damaged"
+        )
+    for path in own_paths:
+        try:
+            receipts[path] = _read_receipt(path)
         except (OSError, ValueError) as error:
-            raise InputError(f"cannot read the receipt {path}: {error}") from error
-    return sorted(receipts, key=lambda receipt: receipt.position)
+            failures.append(f"cannot read the receipt {path}: {error}")
+    return receipts, failures

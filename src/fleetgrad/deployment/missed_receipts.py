@@ -1,0 +1,106 @@
+"""Finding the receipts that precede a backup and are not in it, because an earlier restore lacked them."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
+from fleetgrad.coordinator.rollback import RESTORE_REASON
+from fleetgrad.coordinator.rollout import format_labels
+from fleetgrad.deployment.receipt_order import find_rollback_source
+from fleetgrad.server.admin.changes.devices import is_simulated_name
+from fleetgrad.server.admin.client.receipts import Receipt
+from fleetgrad.storage.archive import Archive
+
+
+class _Change(NamedTuple):
+    entry_index: int
+    unix_time: float
+    value: object
+
+
+_INITIAL_HISTORY = (_Change(0, 0.0, False),)
+
+
+def _iterate_values(receipt: Receipt) -> Iterator[tuple[str, object]]:
+    """Yield each reversible property that `receipt` states, by its description."""
+    for device in receipt.enrolled_devices:
+        yield f"the key of {device.name!r}", device.public_key
+        yield f"the labels of {device.name!r}", device.labels
+    for name in receipt.quarantine_names:
+        if not is_simulated_name(name):
+            yield f"the quarantine of {name!r}", not receipt.is_release
+    for share in receipt.rollout.label_shares if receipt.rollout else ():
+        yield f"the exclusion of {format_labels(share.labels)}", not share.fraction
+
+
+def _convert_entry(archive: Archive, entry: Entry) -> Receipt:
+    match entry.body:
+        case Enrolment(devices):
+            return Receipt(0, entry.index, enrolled_devices=devices)
+        case Quarantine(agent_indexes, is_release):
+            names = [r.name for r in archive.agents.find_agents("agent_index", agent_indexes).values()]
+            return Receipt(0, entry.index, quarantine_names=names, is_release=is_release)
+        case body:
+            return Receipt(0, entry.index, rollout=body if isinstance(body, Rollout) else None)
+
+
+def _read_histories(
+    archive: Archive, entries: Sequence[Entry], restore_index: int
+) -> dict[str, list[_Change]]:
+    """After `restore_index`, a repeated value is left out: a change of labels also repeats the key."""
+    histories = defaultdict[str, list[_Change]](lambda: list(_INITIAL_HISTORY))
+    for entry in entries:
+        for name, value in _iterate_values(_convert_entry(archive, entry)):
+            if entry.index < restore_index or histories[name][-1].value != value:
+                histories[name].append(_Change(entry.index, entry.unix_time, value))
+    return histories
+
+
+def _is_superseded(receipt: Receipt, value: object, history: list[_Change], replay_indexes: range) -> bool:
+    last_change = history[-1]
+    if last_change.entry_index not in replay_indexes:
+        return last_change.entry_index >= replay_indexes.stop
+    if receipt.unix_time:
+        return last_change.unix_time > receipt.unix_time
+    indexes = [change.entry_index for change in history if change.value == value]
+    if isinstance(value, bool):  # another entry may have set the same value
+        return receipt.head_index in indexes
+    return any(index in replay_indexes for index in indexes)
+
+
+def _check_restore(
+    archive: Archive, entries: Sequence[Entry], restore_index: int, receipts: list[Receipt]
+) -> Iterator[tuple[Receipt, str]]:
+    """`receipts` are those from after the previous restore, and before the one at `restore_index`."""
+    bodies = {entry.index: entry.body for entry in entries}
+    # The entries that the restore added follow the last round of its backup, and end with a stop.
+    round_entry_index = next(index for index in range(restore_index, -1, -1) if index not in bodies)
+    replay_indexes = range(round_entry_index + 1, restore_index - 1)
+    version = archive.entries.find_version_at(max(round_entry_index, 1))
+    receipts = [r for r in receipts if r.head_index > round_entry_index or r.version > version]
+    if not receipts:
+        return
+    histories = _read_histories(archive, entries, replay_indexes.stop)
+    last_values = {name: (receipt, value) for receipt in receipts for name, value in _iterate_values(receipt)}
+    for name, (receipt, value) in last_values.items():
+        history = histories[name]
+        if history[-1].value != value and not _is_superseded(receipt, value, history, replay_indexes):
+            yield receipt, name
+    source_version = find_rollback_source(archive, receipts)
+    sources = [b.source_version for i, b in bodies.items() if i >= restore_index and isinstance(b, Rollback)]
+    digests = [archive.get_coefficients(v).digest for v in (source_version, sources[0]) if v is not None]
+    if len(sources) == 1 and digests[0] != digests[-1]:
+        receipt = next(r for r in reversed(receipts) if r.rollback_source_version == source_version)
+        yield receipt, f"the rollback to version={source_version}"
+
+
+def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> Iterator[tuple[Receipt, str]]:
+    """Yield each change that `archive` neither has nor supersedes, as its receipt and a description."""
+    entries, min_version = list(archive.iterate_admin_entries())[::-1], 0
+    for entry in entries:
+        if isinstance(entry.body, Rollback) and entry.body.reason == RESTORE_REASON:
+            versions = range(min_version, entry.body.step.version)
+            receipts = [receipt for receipt in earlier_receipts if receipt.version in versions]
+            yield from _check_restore(archive, entries, entry.index, receipts)
+            min_version = versions.stop

@@ -1,0 +1,49 @@
+"""Ordering receipts. An epoch is the log between two restores: a restore reuses indexes, but no version."""
+
+from collections.abc import Iterable
+
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.admin.client.receipts import Receipt
+from fleetgrad.storage.archive import Archive
+
+_MAX_VERSION_ERROR = 1000
+"""A replica before release 0.7.0 gave a retried write the version at the time of the retry."""
+
+
+def _split_into_epochs(receipts: Iterable[Receipt]) -> list[list[Receipt]]:
+    """An entry raises the version by at most 1, except a restore, which takes the time in milliseconds."""
+    epochs: list[list[Receipt]] = []
+    previous = None
+    for receipt in sorted(receipts, key=lambda receipt: (receipt.version, receipt.head_index)):
+        if previous is None or receipt.version - previous.version > (
+            max(receipt.head_index - previous.head_index, 0) + _MAX_VERSION_ERROR
+        ):
+            epochs.append([])
+        epochs[-1].append(previous := receipt)
+    return epochs
+
+
+def order_receipts(receipts: Iterable[Receipt], state: State) -> tuple[list[Receipt], list[list[Receipt]]]:
+    """Return the receipts up to `state`, and the later ones by epoch, all oldest first."""
+    boundary = Receipt(state.version, state.head_index)
+    epochs = [
+        sorted(epoch, key=lambda receipt: (receipt.head_index, receipt is boundary, receipt.unix_time))
+        for epoch in _split_into_epochs([*receipts, boundary])
+    ]
+    epoch_index, index = next(
+        (i, j) for i, epoch in enumerate(epochs) for j, receipt in enumerate(epoch) if receipt is boundary
+    )
+    earlier_receipts = [receipt for epoch in epochs[:epoch_index] for receipt in epoch]
+    epoch = epochs[epoch_index]
+    return earlier_receipts + epoch[:index], [epoch[index + 1 :], *epochs[epoch_index + 1 :]]
+
+
+def find_rollback_source(archive: Archive, receipts: list[Receipt]) -> int | None:
+    """Return the version of `archive` from which rollbacks made the weights after `receipts` descend."""
+    version = None
+    for receipt in reversed(receipts):
+        if receipt.rollback_source_version is not None and (version is None or receipt.version <= version):
+            version = receipt.rollback_source_version
+            if archive.has_version(version):
+                return version
+    return None

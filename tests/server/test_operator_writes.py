@@ -1,0 +1,91 @@
+"""A stop is final, a refused file commits nothing, and no accepted commands lock the rollout."""
+
+import time
+
+import pytest
+
+from fleetgrad.coordinator.rollout import MAX_LABEL_SHARE_COUNT, change_rollout, find_share
+from fleetgrad.errors import InputError
+from fleetgrad.server.admin import api
+from tests.server.operator_harness import ArchiveCluster
+
+OPPOSITE_COMMANDS = [
+    ("rollout set 1", "rollout set 0"),
+    ("rollout set 1 --label site=north", "rollout set 0 --label site=north"),
+    ("training resume", "training pause"),
+    ("agents release --label site=north", "agents quarantine a"),
+    ("training rollback 1", "training rollback 0"),
+    ("training configure max_version_lag=90", "training configure max_version_lag=5"),
+]
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "south"}))
+    cluster.run_command("agents", "quarantine", "a")
+    cluster.commit_version()
+    return cluster
+
+
+@pytest.mark.parametrize(("command", "stop_command"), OPPOSITE_COMMANDS)
+def test_abandoned_write_does_not_undo_a_later_command(cluster, command, stop_command):
+    request = cluster.interrupt_command(*command.split(), is_committed=False)
+    cluster.run_command(*stop_command.split(), operator=1)
+    stop_index = cluster.archive.head_index
+    with pytest.raises(InputError, match=f"would undo the concurrent .* at index={stop_index}"):
+        cluster.answer_request(request)
+    cluster.run_command(*command.split())
+    assert cluster.archive.head_index == stop_index + 1
+
+
+@pytest.mark.parametrize(("command", "stop_command"), OPPOSITE_COMMANDS[:4])
+def test_delayed_stop_is_not_refused(cluster, command, stop_command):
+    request = cluster.interrupt_command(*stop_command.split(), is_committed=False)
+    cluster.run_command(*command.split(), operator=1)
+    head_index = cluster.archive.head_index
+    assert cluster.answer_request(request).head_index == cluster.archive.head_index == head_index + 1
+
+
+def test_command_whose_first_request_is_delayed_does_not_undo_a_stop(cluster):
+    def delay_request(request, answer):
+        time.sleep(1)
+        cluster.run_command("rollout", "set", "0", operator=1)
+        return answer(request)
+
+    with cluster.intercept_once(api.Request, delay_request), pytest.raises(InputError, match="would undo"):
+        cluster.run_command("rollout", "set", "1", "--label", "site=north")
+
+
+def test_abandoned_enrolment_does_not_move_a_device_out_of_a_later_exclusion(cluster):
+    path = cluster.write_devices({"a": "south"})
+    request = cluster.interrupt_command("agents", "enrol", path, "--replace-keys", is_committed=False)
+    cluster.run_command("rollout", "set", "0", "--label", "site=north")
+    with pytest.raises(InputError, match="would undo the concurrent rollout"):
+        cluster.answer_request(request)
+
+
+@pytest.mark.parametrize(
+    ("last_row", "message"),
+    [("z,{key},north", "revoked device 'a'"), ("simulated-0,{other_key},north", "real")],
+)
+def test_refused_file_commits_no_batch(cluster, monkeypatch, last_row, message):
+    key = cluster.read_state()[0]["a"].public_key
+    cluster.run_command("agents", "revoke", "a", "b")
+    path = cluster.write_devices(dict.fromkeys("cdef", "north"))
+    path.write_text(f"{path.read_text()}\n{last_row.format(key=key, other_key='17' * 32)}")
+    monkeypatch.setattr(api, "MAX_WRITE_BYTES", 1)
+    head_index = cluster.archive.head_index
+    with pytest.raises(InputError, match=message):
+        cluster.run_command("agents", "enrol", path)
+    assert cluster.archive.head_index == head_index
+
+
+def test_exclusions_do_not_count_toward_the_limit_of_label_shares():
+    rollout = None
+    for index in range(MAX_LABEL_SHARE_COUNT + 1):
+        rollout = change_rollout(rollout, 0, {"customer": str(index)}, False, "")
+    for labels in ({}, {"customer": "0"}, {"region": "north"}):
+        raised = change_rollout(rollout, 0.5, labels, False, "")
+        assert find_share(raised, labels).fraction == 0.5
+        assert find_share(raised, labels | {"customer": "1"}).fraction == 0

@@ -1,0 +1,283 @@
+"""A restore repeats every receipted change in its original order, or fails and names the receipt."""
+
+import contextlib
+import os
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from fleetgrad.coordinator.entries import Enrolment, Rollback, Rollout, Step
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.policy.update_codec import encode_update
+from fleetgrad.server.admin import api
+from tests.server.operator_harness import ArchiveCluster
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "south"}))
+    cluster.commit_version()
+    return cluster
+
+
+def create_rotation(name="a"):
+    return "agents", "rotate-key", name, "--public-key", os.urandom(32).hex()
+
+
+def list_receipts(cluster):
+    return [path for directory in cluster.operators for path in directory.glob("receipts/*")]
+
+
+def downgrade_receipts(cluster, version_errors={}):  # noqa: B006
+    """Rewrite the receipts as release 0.6.0 wrote them. `version_errors` is by `head_index`."""
+    for path in list_receipts(cluster):
+        fields = msgspec.msgpack.decode(path.read_bytes())
+        fields.pop("reuses_keys", None)
+        fields["version"] += version_errors.get(fields["head_index"], 0)
+        fields["rollout_unix_time"] *= bool(fields["rollout"])
+        path.unlink()
+        stem = f"{path.stem.rpartition('-')[0]}-{os.urandom(4).hex()}"
+        path.with_stem(stem).write_bytes(msgspec.msgpack.encode(fields))
+
+
+def generate_command(cluster, rng):
+    name, site = rng.choice("abcdef"), rng.choice(["north", "south"])
+    return rng.choice(
+        [
+            (
+                "agents",
+                "enrol",
+                cluster.write_devices({name: site, rng.choice("abcdef"): site}),
+                "--replace-keys",
+            ),
+            ("agents", "enrol", cluster.write_devices({name: site})),
+            create_rotation(name),
+            ("agents", "revoke", rng.choice("def")),
+            ("agents", "quarantine", name),
+            ("agents", "quarantine", "--label", f"site={site}"),
+            ("agents", "release", "--label", f"site={site}"),
+            ("rollout", "set", rng.choice([0, 0.5]), "--label", f"site={site}"),
+            ("rollout", "set", rng.choice([0, 1])),
+        ]
+    )
+
+
+@pytest.mark.parametrize(
+    "seed", [0, 1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 20))]
+)
+def test_restore_equals_the_original_after_generated_commands_of_two_operators(cluster, seed):
+    rng = random.Random(seed)
+
+    def try_command(command, operator):
+        with contextlib.suppress(InputError):
+            cluster.run_command(*command, operator=operator)
+
+    def lose_reply(request, answer):
+        answer(request)
+        try_command(generate_command(cluster, rng), operator=rng.randrange(2))
+        cluster.commit_version()
+        return answer(request)
+
+    backup_step = rng.randrange(15)
+    for step in range(40):
+        if step == backup_step:
+            backup_directory = cluster.create_backup()
+        command, operator, fault = generate_command(cluster, rng), rng.randrange(2), rng.randrange(3)
+        if fault == 1:
+            with contextlib.suppress(InputError):
+                cluster.interrupt_command(*command, is_committed=rng.random() < 0.8, operator=operator)
+        with cluster.intercept_once(api.WriteRequest if fault == 2 else (), lose_reply):
+            try_command(command, operator)
+    expected = cluster.read_state()
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state() == expected
+    cluster.commit_version()
+    backup_directory = cluster.create_backup("second")
+    for operators in ([0], [1], [0, 1]):
+        cluster.restore_backup(backup_directory, operators=operators)
+        assert cluster.read_state() == expected
+
+
+@pytest.mark.parametrize("kind", ["enrol", "release", "rotate-key"])
+def test_repeating_an_interrupted_command_leaves_its_receipt(cluster, tmp_path, kind):
+    cluster.run_command("agents", "quarantine", "a")
+    backup_directory, old_state = cluster.create_backup(), cluster.read_state()
+    arguments = {
+        "enrol": (cluster.write_devices({"a": "north", "c": "south"}), "--replace-keys"),
+        "release": ("a",),
+        "rotate-key": ("a", "--output-directory", tmp_path / "keys"),
+    }[kind]
+    cluster.interrupt_command("agents", kind, *arguments, is_committed=True)
+    with (
+        pytest.raises(InputError, match="has the enrolled key")
+        if kind == "rotate-key"
+        else contextlib.nullcontext()
+    ):
+        cluster.run_command("agents", kind, *arguments)
+    expected = cluster.read_state()
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state() == expected != old_state
+
+
+@pytest.mark.parametrize("is_old_format", [False, True])
+@pytest.mark.parametrize("is_backup_later", [False, True])
+def test_receipt_of_a_retried_write_keeps_its_position(cluster, is_old_format, is_backup_later):
+    backup_directory, index = cluster.create_backup(), cluster.archive.head_index + 1
+
+    def lose_reply(request, answer):
+        nonlocal backup_directory
+        result = answer(request)
+        cluster.run_command(*create_rotation(), operator=1)
+        backup_directory = cluster.create_backup("later") if is_backup_later else backup_directory
+        cluster.commit_version()
+        assert answer(request) == result
+        return result
+
+    with cluster.intercept_once(api.EnrolDevices, lose_reply):
+        cluster.run_command(*create_rotation())
+    if is_old_format:
+        downgrade_receipts(cluster, {index: 1})
+    expected = cluster.read_state()
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state() == expected
+
+
+def deny_listing(path, monkeypatch):
+    def list_directory(directory, scandir=os.scandir):
+        if str(directory) == str(path.parent):
+            raise PermissionError(13, "Permission denied", str(directory))
+        return scandir(directory)
+
+    monkeypatch.setattr(os, "scandir", list_directory)
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (deny_listing, "cannot list the receipts in"),
+        (lambda path, _: path.write_bytes(path.read_bytes().replace(b"\xa1a", b"\xa1b")), "checksum"),
+        (lambda path, _: path.rename(path.with_name("0" + path.name)), "has prefix="),
+    ],
+)
+def test_unreadable_receipt_fails_the_restore(cluster, monkeypatch, damage, message):
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "revoke", "a", operator=1)
+    damage(list_receipts(cluster)[-1], monkeypatch)
+    with pytest.raises(InputError, match=message):
+        cluster.restore_backup(backup_directory)
+    assert not (cluster.root / "restored-1").exists()
+    [failure] = cluster.restore_backup(backup_directory, "--skip-failed-receipts")["skipped_receipts"]
+    assert message in failure
+
+
+def test_command_without_a_receipt_commits_everything_and_fails(cluster, monkeypatch):
+    (cluster.operators[1] / "receipts").touch()
+    monkeypatch.setattr(api, "MAX_WRITE_BYTES", 1)
+    with pytest.raises(FleetgradError, match="is committed, but has no receipt"):
+        cluster.run_command("agents", "revoke", "a", "b", operator=1)
+    assert [device.is_revoked for device in cluster.read_state()[0].values()] == [True, True]
+
+
+@pytest.mark.parametrize(("command", "noun"), [("revoke", "revocation"), ("quarantine", "quarantine")])
+def test_receipt_for_an_unknown_device_fails_the_restore(cluster, command, noun):
+    backup_directory, path = cluster.create_backup(), cluster.write_devices({"stolen": "north"})
+    cluster.interrupt_command("agents", "enrol", path, is_committed=True, operator=1)
+    cluster.run_command("agents", command, "stolen")
+    cluster.run_command("agents", "enrol", path, operator=1)
+    expected = cluster.read_state()
+    with pytest.raises(InputError, match=f"the {noun} of 'stolen'"):
+        cluster.restore_backup(backup_directory, operators=[0])
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state() == expected
+
+
+@pytest.mark.parametrize("is_old_format", [False, True])
+@pytest.mark.parametrize(
+    ("command", "description"),
+    [
+        (("agents", "rotate-key", "a", "--public-key", "17" * 32), "the key of 'a'"),
+        (("agents", "quarantine", "a"), "the quarantine of 'a'"),
+        (("rollout", "set", "0", "--label", "site=north"), "the exclusion of site=north"),
+    ],
+)
+def test_receipt_that_an_earlier_restore_lacked_fails_the_restore(
+    cluster, command, description, is_old_format
+):
+    cluster.run_command("agents", "quarantine", "a")
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "release", "a")
+    cluster.run_command(*command, operator=1)
+    if is_old_format:
+        downgrade_receipts(cluster)
+    expected = cluster.read_state()
+    cluster.restore_backup(backup_directory, operators=[0])
+    with pytest.raises(InputError, match=f"a restore that lacked it: {description}"):
+        cluster.restore_backup(cluster.create_backup("incomplete"), operators=[1])
+    cluster.run_command(*command)
+    cluster.restore_backup(cluster.create_backup("repaired"))
+    assert cluster.read_state() == expected
+
+
+def test_receipts_of_an_incomplete_restore_undo_nothing_in_a_complete_one(cluster, tmp_path):
+    backup_directory = cluster.create_backup()
+    cluster.run_command(*create_rotation(), operator=1)
+    cluster.run_command("rollout", "set", "0", "--label", "site=north", operator=1)
+    devices, exclusions = cluster.read_state()
+    cluster.restore_backup(backup_directory, operators=[0])
+    cluster.run_command("rollout", "set", "1")
+    (tmp_path / "labels.csv").write_text("name,site\na,east")
+    cluster.run_command("agents", "enrol", tmp_path / "labels.csv")
+    cluster.restore_backup(backup_directory)
+    devices["a"] = msgspec.structs.replace(devices["a"], labels={"site": "east"})
+    assert cluster.read_state() == (devices, exclusions)
+
+
+def change_weights(cluster):
+    state = cluster.archive.state
+    deltas = {0: np.ones(state.spec.block_size, np.int32)}
+    digest = cluster.archive.get_coefficients(state.version).add_deltas(deltas).digest
+    cluster.append_body(Rollback(0, Step(state.version + 1, encode_update(deltas), digest)))
+    return state.version + 1
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_restore_follows_the_ancestry_of_the_last_rollback(cluster, is_undone):
+    backup_version, backup_directory = change_weights(cluster), cluster.create_backup()
+    earlier_version = change_weights(cluster)
+    cluster.run_command("training", "rollback", 0)
+    later_version = change_weights(cluster)
+    cluster.run_command("training", "rollback", earlier_version if is_undone else later_version)
+    assert cluster.restore_backup(backup_directory)["source_version"] == (backup_version if is_undone else 0)
+
+
+def test_rollback_that_an_earlier_restore_lacked_fails_the_restore(cluster):
+    change_weights(cluster)
+    backup_directory = cluster.create_backup()
+    cluster.run_command("training", "rollback", 0, operator=1)
+    cluster.restore_backup(backup_directory, operators=[0])
+    with pytest.raises(InputError, match="lacked it: the rollback to version=0"):
+        cluster.restore_backup(cluster.create_backup("incomplete"))
+
+
+def test_repeated_changes_keep_their_order_and_times(cluster):
+    def list_changes():
+        entries = cluster.archive.iterate_admin_entries()
+        return [(e.unix_time, e.body) for e in entries if isinstance(e.body, Enrolment | Rollout)]
+
+    backup_directory = cluster.create_backup()
+    cluster.run_command("rollout", "set", "0.5")
+    cluster.run_command("agents", "enrol", cluster.write_devices({"c": "north"}), operator=1)
+
+    def overtake_reply(request, answer):
+        result = answer(request)
+        cluster.run_command("rollout", "set", "0.3", operator=1)
+        return result
+
+    with cluster.intercept_once(api.SetRollout, overtake_reply):
+        cluster.run_command("rollout", "set", "0.7")
+    expected = list_changes()
+    cluster.restore_backup(backup_directory)
+    assert list_changes()[1:] == expected
