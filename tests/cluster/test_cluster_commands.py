@@ -22,6 +22,7 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.files import sync_replica_files
+from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.tls import CERTIFICATE_FILE, load_server_private_key
 from tests.cluster.harness import read_archive
 
@@ -50,6 +51,7 @@ def test_replica_directories_are_self_contained(layout, tmp_path):
     shutil.rmtree(layout.directory)
     assert [config.listen_host for config in configs] == ["0.0.0.0", "0.0.0.0", "::"]
     for config in configs:
+        prepare_data_directory(config)
         assert (
             bytes(PrivateKey(load_server_private_key(config)).public_key).hex() == endpoints.server_public_key
         )
@@ -167,6 +169,7 @@ def test_copy_of_a_running_cluster_neither_starts_nor_reaches_the_original(tmp_p
 
 def test_replica_flushes_every_file_and_directory_that_its_restart_needs(layout, monkeypatch):
     synced_paths, config_path = set(), layout.get_replica_config_path("replica-0")
+    prepare_data_directory(load_replica_config(config_path))
     monkeypatch.setattr(
         os, "fsync", lambda descriptor: synced_paths.add(Path(f"/proc/self/fd/{descriptor}").resolve())
     )

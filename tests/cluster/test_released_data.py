@@ -100,7 +100,8 @@ def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
 def test_backup_is_restored(tmp_path, expected):
     report = run_command(tmp_path / "restored", "backup", "restore", tmp_path / "backup")
     assert report["backup_version"] == len(expected["policy_digests"]) - 1
-    assert_archive_is_whole(tmp_path / "restored/replica-2/data/archive/archive.sqlite", expected, True)
+    (path,) = tmp_path.glob("restored/replica-2/data/initial-archive-*.sqlite")
+    assert_archive_is_whole(path, expected, True)
 
 
 @pytest.mark.parametrize("commit", ["0607e47"])

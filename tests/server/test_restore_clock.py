@@ -11,6 +11,7 @@ from fleetgrad.deployment import restore
 from fleetgrad.deployment.addresses import plan_addresses
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.errors import InputError
+from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.tls import SERVER_KEY_FILE
 from tests.server.harness import JOB
 
@@ -25,6 +26,7 @@ def test_clock_before_the_creation_or_the_last_restore_is_refused(tmp_path, monk
         )
         backup_directory = tmp_path / f"backup-of-{source_name}"
         backup_directory.mkdir(exist_ok=True)
+        prepare_data_directory(config)
         for path in (config.archive_path, config.credentials_path / SERVER_KEY_FILE):
             shutil.copy(path, backup_directory)
         monkeypatch.setattr(restore, "time", SimpleNamespace(time=lambda: unix_time))

@@ -12,6 +12,7 @@ REPLICA_COUNTS = (3, 5)
 MAX_GATEWAY_WORKER_COUNT = 32
 DEFAULT_ELECTION_TIMEOUT_MS = 500
 WILDCARD_HOSTS = ("0.0.0.0", "::")
+INITIAL_ARCHIVE_NAME = "initial-archive-{cluster_id}.sqlite"
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 ReplicaName = Annotated[str, msgspec.Meta(pattern="^[a-z][a-z0-9-]{0,31}$")]
@@ -55,6 +56,8 @@ class ReplicaConfig(Section, frozen=True):
     retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
     """The number of entries that stay in etcd after a majority of archives have synced them."""
     format_version: Literal[1] = 1
+    cluster_id: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{32})?$")] = ""
+    """See `storage.cluster_id`. Empty if a release before 0.7.0 created or restored the cluster."""
 
     def __post_init__(self) -> None:
         names = [replica.name for replica in self.replicas]
@@ -91,6 +94,19 @@ class ReplicaConfig(Section, frozen=True):
     @property
     def archive_path(self) -> Path:
         return self.data_path / "archive" / "archive.sqlite"
+
+    @property
+    def initial_archive_path(self) -> Path:
+        """Becomes `archive_path` at the first start. Copying it to a host overwrites no other archive."""
+        return self.data_path / INITIAL_ARCHIVE_NAME.format(cluster_id=self.cluster_id)
+
+    @property
+    def marker_path(self) -> Path:
+        return self.data_path / "marker.json"
+
+    @property
+    def device_reports_path(self) -> Path:
+        return self.data_path / "device-reports"
 
     @property
     def etcd_path(self) -> Path:

@@ -42,6 +42,7 @@ from fleetgrad.server.files import (
     write_file_durably,
 )
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.cluster_id import read_cluster_id
 from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 
@@ -68,13 +69,16 @@ def create_cluster(
             staging = ClusterLayout(Path(temporary) / "cluster")
             server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
             create_credentials(staging, addresses, bytes(server_key))
+            archive_path = Path(temporary) / "archive.sqlite"
+            _write_archive(archive_path, source)
             _write_configs(
                 staging,
                 addresses,
                 bytes(server_key.public_key).hex(),
                 election_timeout_ms=election_timeout_ms,
+                cluster_id=read_cluster_id(archive_path),
             )
-            _write_archives(staging, addresses, source)
+            _distribute_archive(staging, addresses, archive_path)
             staging.directory.rename(directory)
         sync_path(directory.parent)
     except (OSError, sqlite3.OperationalError) as error:
@@ -116,7 +120,8 @@ def _read_local_job(
 ) -> tuple[Job, PolicySpec, list[CoordinatorConfig]]:
     """Return the job of the first intact archive, with its first and its current coordinator settings."""
     for address in addresses:
-        path = load_replica_config(layout.get_replica_config_path(address.name)).archive_path
+        config = load_replica_config(layout.get_replica_config_path(address.name))
+        path = config.archive_path if config.archive_path.exists() else config.initial_archive_path
         with (
             contextlib.suppress(FleetgradError, sqlite3.Error),
             contextlib.closing(Archive(path, read_only=True)) as archive,
@@ -144,7 +149,7 @@ def _write_configs(
     addresses: Sequence[ReplicaEndpoints],
     server_public_key: str,
     moved_name: str = "",
-    election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
+    **settings: object,
 ) -> None:
     """An existing `replica.toml` keeps its settings, except the `listen_host` of `moved_name`."""
     for address in addresses:
@@ -152,13 +157,15 @@ def _write_configs(
         table = {
             "name": address.name,
             "gateway_worker_count": len(address.gateway_ports),
-            "election_timeout_ms": election_timeout_ms,
+            **settings,
             **(read_toml(path) if path.exists() else {}),
             "replicas": msgspec.to_builtins(addresses),
         }
         if address.name == moved_name or "listen_host" not in table:
             table["listen_host"] = select_listen_host(address.host)
-        write_file_durably(path, msgspec.toml.encode(convert_table(table, ReplicaConfig, str(path))))
+        table = msgspec.to_builtins(convert_table(table, ReplicaConfig, str(path)))
+        # An earlier release refuses keys that it does not know, and its clusters have no value for them.
+        write_file_durably(path, msgspec.toml.encode({k: v for k, v in table.items() if v != ""}))
     write_file_durably(
         layout.administrator_config_path, msgspec.toml.encode(AdministratorConfig(tuple(addresses)))
     )
@@ -169,26 +176,34 @@ def _write_configs(
     write_file_durably(layout.endpoints_path, msgspec.json.format(msgspec.json.encode(endpoints)), 0o644)
 
 
-def _write_archives(
-    layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints], source: JobConfig | Path
+def _distribute_archive(
+    layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints], archive_path: Path
 ) -> None:
     """Give every replica the same archive. etcd's log starts after its last entry."""
-    paths = [load_replica_config(layout.get_replica_config_path(a.name)).archive_path for a in addresses]
+    paths = [
+        load_replica_config(layout.get_replica_config_path(a.name)).initial_archive_path for a in addresses
+    ]
     for path in paths:
         create_directory_durably(path.parent)
+    for path in paths[1:]:
+        sync_path(shutil.copyfile(archive_path, path))
+    archive_path.rename(paths[0])
+    for path in paths:
+        sync_path(path.parent)
+
+
+def _write_archive(path: Path, source: JobConfig | Path) -> None:
     if isinstance(source, Path):
         verify_archive(source)
         with (
             contextlib.closing(Archive(source, read_only=True)) as source_archive,
-            contextlib.closing(sqlite3.connect(paths[0])) as connection,
+            contextlib.closing(sqlite3.connect(path)) as connection,
         ):
             if source_archive.head_index == 0:
                 raise InputError(f"archive={source} has no entries")
             source_archive.connection.backup(connection)
-    with contextlib.closing(Archive(paths[0])) as archive:
+    with contextlib.closing(Archive(path)) as archive:
         if not isinstance(source, Path):
             # A cluster on a faster clock has only simulated devices.
             rollout = create_rollout(INITIAL_FRACTION) if source.coordinator.time_scale == 1 else None
             archive.append_entries([create_genesis_entry(source, time.time(), rollout)])
-    for path in paths[1:]:
-        sync_path(shutil.copyfile(paths[0], path))

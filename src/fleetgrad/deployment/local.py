@@ -22,6 +22,7 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.server.connections import create_etcd_client, create_session
 from fleetgrad.server.learner.election import read_leader_name
 from fleetgrad.server.sockets import LOOPBACK_HOST
+from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.processes import PROCESS_NAME_VARIABLE, create_parent_death_hook
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport, fetch_replica_reports
 from fleetgrad.storage.etcd_binary import find_etcd_binary
@@ -79,6 +80,9 @@ class LocalCluster:
                 create_cluster(directory, source or JobConfig(), addresses)
             self.config_paths = launcher.list_config_paths(self.layout)
             self.configs = {name: load_replica_config(path) for name, path in self.config_paths.items()}
+            for config in self.configs.values():
+                if not config.archive_path.exists():
+                    prepare_data_directory(config)  # callers may read an archive before the first start
             self._resources = resources.pop_all()
         self.names = list(self.configs)
 

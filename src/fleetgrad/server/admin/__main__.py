@@ -42,7 +42,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
         log = CommitLog(create_local_etcd_client(config, session))
         collector = StatusCollector(config, session, reader)
         reports = DeviceReports(
-            config.data_path / "device-reports",
+            config.device_reports_path,
             collector.list_worker_urls(),
             lambda url: fetch_document(session, url, bytes, COLLECTION_TIMEOUT_SECONDS),
         )

@@ -53,6 +53,8 @@ def build_etcd_command(
         "logger": "zap",
         "log-level": "error",  # At "warn", etcd logs a line for every request to its JSON gateway.
     }
+    if config.cluster_id:
+        options["initial-cluster-token"] = config.cluster_id
     for prefix in ("", "peer-"):
         options[f"{prefix}client-cert-auth"] = "true"
         options[f"{prefix}cert-file"] = credentials / CERTIFICATE_FILE

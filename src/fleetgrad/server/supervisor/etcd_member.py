@@ -16,6 +16,7 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_etcd_client
+from fleetgrad.server.supervisor.data_directory import create_foreign_data_error
 from fleetgrad.server.supervisor.etcd_command import build_etcd_command, build_etcd_environment
 from fleetgrad.server.supervisor.etcd_probes import (
     fetch_cluster_version,
@@ -32,6 +33,7 @@ from fleetgrad.server.supervisor.recovery import (
     decide_start,
     find_archive_gap,
     find_defect,
+    is_foreign_peer,
     merge_progress,
 )
 from fleetgrad.server.supervisor.reports import (
@@ -68,7 +70,12 @@ def _get_role(status: MemberStatus | None) -> EtcdRole:
 
 class EtcdMember:
     def __init__(
-        self, config: ReplicaConfig, session: aiohttp.ClientSession, binary: Path, process: ChildProcess
+        self,
+        config: ReplicaConfig,
+        session: aiohttp.ClientSession,
+        binary: Path,
+        process: ChildProcess,
+        cluster_id: str,
     ) -> None:
         self._config = config
         self._session = session
@@ -76,7 +83,7 @@ class EtcdMember:
         self._process = process
         self._etcd = EtcdClient(session, config.format_local_url(config.address.etcd_client_port))
         self._archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
-        self._markers = MarkerStore(config)
+        self._markers = MarkerStore(config, cluster_id)
         self._wal = WalReader(config.etcd_path)
         self._marker_save_time = -float("inf")
         self._verifier = DatabaseVerifier(config, session, self._etcd)
@@ -89,7 +96,16 @@ class EtcdMember:
         self._probe_time = -float("inf")
         self._catch_up_index = 0
         self._is_identity_adopted = False
-        self.report = ReplicaReport(config.name, self._markers.load_marker(), self._wal.read_position())
+        self.report = ReplicaReport(
+            config.name, self._markers.load_marker(), self._wal.read_position(), cluster_id=cluster_id
+        )
+
+    async def check_cluster(self) -> None:
+        """Raise InputError if a majority is of another cluster. Needed only without `config.cluster_id`."""
+        peers = await fetch_replica_reports(self._session, self._config.peers)
+        names = [peer.name for peer in peers if is_foreign_peer(self.report, peer)]
+        if len(names) >= self._config.majority_count:
+            raise create_foreign_data_error(self._config, f"it is not the cluster of replicas={names}")
 
     async def run(self) -> None:
         logged_message = ""
@@ -123,6 +139,8 @@ class EtcdMember:
             self._fetch_status(),
             self._archiver.fetch_status(),
         )
+        foreign_names = [peer.name for peer in peers if is_foreign_peer(self.report, peer)]
+        peers = [peer for peer in peers if peer.name not in foreign_names]
         self.report = replace(
             self.report,
             position=await asyncio.to_thread(self._wal.read_position),
@@ -145,9 +163,10 @@ class EtcdMember:
             self._mark_stopped()
         if not self._process.is_running:
             # A decision needs a position that was read after the exit.
-            return ReplicaState.WAITING, "etcd was stopped" if was_running else await self._start_if_safe(
-                peers
-            )
+            detail = "etcd was stopped" if was_running else await self._start_if_safe(peers)
+            if foreign_names:
+                detail += f"; replicas={foreign_names} have data of another cluster (docs/recovery.md)"
+            return ReplicaState.WAITING, detail
         if status is None or is_blocked:
             return ReplicaState.NO_QUORUM, ""
         detail = (

@@ -37,6 +37,14 @@ class Marker(msgspec.Struct, frozen=True):
     """The disks that were present when the cluster was created."""
 
 
+class DiskOwner(msgspec.Struct, frozen=True):
+    cluster_id: str = ""
+    replica_name: str = ""
+
+    def compute_checksum(self) -> int:
+        return zlib.crc32(f"{self.cluster_id}{self.replica_name}".encode())
+
+
 class _MarkerFile(msgspec.Struct):
     format_version: Literal[1]
     marker: Marker
@@ -44,6 +52,9 @@ class _MarkerFile(msgspec.Struct):
     sentinel_ctime_ns: int
     marker_checksum: int
     """Peers copy `progress` and keep the maximum, so a corrupt value must not be loaded."""
+    owner: DiskOwner = DiskOwner()
+    """Empty before release 0.7.0."""
+    owner_checksum: int = 0
 
 
 def _compute_checksum(marker: Marker) -> int:
@@ -51,9 +62,15 @@ def _compute_checksum(marker: Marker) -> int:
 
 
 class MarkerStore:
-    def __init__(self, config: ReplicaConfig) -> None:
-        self._path = config.data_path / "marker.json"
+    def __init__(self, config: ReplicaConfig, cluster_id: str = "") -> None:
+        """`cluster_id` is recorded if `config` has none."""
+        self._path = config.marker_path
         self._etcd_path = config.etcd_path
+        self._owner = DiskOwner(config.cluster_id or cluster_id, config.name)
+
+    def read_owner(self) -> DiskOwner | None:
+        """Return who saved the marker, or None if it is missing or unreadable."""
+        return saved.owner if (saved := self._read_file()) else None
 
     def load_marker(self) -> Marker:
         """Return the saved marker, with a new `disk_id` and a `defect` if the disk does not match it."""
@@ -74,7 +91,13 @@ class MarkerStore:
         sync_path(sentinel_path)
         sync_path(self._etcd_path)
         saved = _MarkerFile(
-            1, marker, sentinel_path.name, sentinel_path.stat().st_ctime_ns, _compute_checksum(marker)
+            1,
+            marker,
+            sentinel_path.name,
+            sentinel_path.stat().st_ctime_ns,
+            _compute_checksum(marker),
+            self._owner,
+            self._owner.compute_checksum(),
         )
         write_file_durably(self._path, msgspec.json.encode(saved))
 
@@ -83,4 +106,5 @@ class MarkerStore:
             saved = msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             return None
-        return saved if saved.marker_checksum == _compute_checksum(saved.marker) else None
+        checksums = (_compute_checksum(saved.marker), saved.owner.compute_checksum())
+        return saved if (saved.marker_checksum, saved.owner_checksum) == checksums else None

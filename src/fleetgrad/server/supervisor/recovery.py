@@ -28,6 +28,14 @@ class StartDecision(NamedTuple):
     reason: str
 
 
+def is_foreign_peer(own: ReplicaReport, peer: ReplicaReport) -> bool:
+    """Return whether the two disks are known to be of different clusters, whose positions are unrelated."""
+    if own.cluster_id and peer.cluster_id and own.cluster_id != peer.cluster_id:
+        return True
+    own_ids, peer_ids = own.marker.initial_member_disk_ids, peer.marker.initial_member_disk_ids
+    return bool(own_ids and peer_ids) and set(own_ids).isdisjoint(peer_ids)
+
+
 def merge_progress(reports: Sequence[ReplicaReport]) -> dict[str, RaftProgress]:
     """Return the highest progress that any report shows for each replica."""
     merged: dict[str, RaftProgress] = {}

@@ -72,6 +72,8 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     """Empty before release 0.5.0."""
     job_problem: str = ""
     """Why this replica neither steps nor evaluates."""
+    cluster_id: str = ""
+    """Of the replica's data. Empty if that is unknown, as before release 0.7.0."""
 
     @property
     def process_problem(self) -> str:

@@ -22,6 +22,7 @@ from fleetgrad.server.connections import (
 from fleetgrad.server.files import sync_replica_files, try_lock_directory
 from fleetgrad.server.runtime import configure_logging
 from fleetgrad.server.supervisor.children import Services
+from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.disk_probe import DiskProbe
 from fleetgrad.server.supervisor.etcd_member import EtcdMember
 from fleetgrad.server.supervisor.log_file import get_log_path, limit_log_size
@@ -64,12 +65,15 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
     async with _lock_data_directory(config) as lock_descriptor, create_session(config) as session:
+        cluster_id = prepare_data_directory(config)
         check_archive_format(config.archive_path)
         sync_replica_files(config, config_path)
         get_job_problem_path(config).unlink(missing_ok=True)  # it describes the previous run's code
         services = Services(config, config_path.absolute(), lock_descriptor, storage_only)
         etcd_process = ChildProcess("etcd", lock_descriptor)
-        member = EtcdMember(config, session, binary, etcd_process)
+        member = EtcdMember(config, session, binary, etcd_process, cluster_id)
+        if not config.cluster_id:
+            await member.check_cluster()
         processes = [etcd_process, *services.processes]
         disk_probe = DiskProbe(config.data_path)
 
