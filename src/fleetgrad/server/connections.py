@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import ssl
 from collections.abc import AsyncIterator, Iterable
 from typing import Any, TypeVar
@@ -12,6 +13,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fleetgrad.config.replica import AdministratorConfig, ReplicaConfig, ReplicaEndpoints
+from fleetgrad.server.listener import accept_connections
 from fleetgrad.server.sockets import bind_socket
 from fleetgrad.server.tls import create_client_context, create_internal_server_context
 from fleetgrad.storage.commit_log import CommitLog
@@ -90,8 +92,15 @@ async def serve_routes(
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
     try:
-        await web.SockSite(runner, bind_socket(host, port), ssl_context=ssl_context).start()
-        yield
+        assert runner.server is not None
+        with bind_socket(host, port) as listener:
+            listener.listen(socket.SOMAXCONN)
+            accept_task = asyncio.create_task(accept_connections(listener, runner.server, ssl_context))
+            try:
+                yield
+            finally:
+                accept_task.cancel()
+                await asyncio.wait([accept_task])
     finally:
         try:
             await runner.cleanup()
