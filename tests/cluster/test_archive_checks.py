@@ -13,6 +13,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment, Revocation
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
+from fleetgrad.server.archiver.derived_tables import find_any_mismatch
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError
 from fleetgrad.storage.archive_schema import AGENT_CHECKSUM
@@ -39,6 +40,26 @@ def test_intact_archive_passes_also_after_a_restore(intact_path, tmp_path):
     with contextlib.closing(Archive(path)) as archive:
         archive.append_entries([create_entry(archive.state, create_restore(archive, 1e9), 0.0)])
     verify_archive(path)
+
+
+class NarrowSum:
+    """SQLite's `sum`, with a limit that the fixture's rows reach as ten billion rows reach 2**63."""
+
+    total = 0
+
+    def step(self, value):
+        self.total += value
+        if self.total >= 2**36:
+            raise OverflowError
+
+    def finalize(self):
+        return self.total
+
+
+def test_sums_of_an_intact_archive_do_not_overflow(intact_path):
+    with contextlib.closing(Archive(intact_path, read_only=True)) as archive:
+        archive.connection.create_aggregate("sum", 1, NarrowSum)
+        assert find_any_mismatch(archive) == ""
 
 
 @pytest.mark.parametrize(

@@ -13,17 +13,13 @@ from fleetgrad.storage.archive_database import encode_json
 from fleetgrad.storage.decision_store import ManifestIndex
 from fleetgrad.storage.policy_store import get_checkpoint_version
 
-# The sum over all rows is independent of their order, and fits SQLite's integers for 2**32 rows.
+# Each row has a term below 2**32. Their sum is independent of the rows' order.
 _MODULUS = 2_038_074_743  # a prime
-_DECISION_SUM_QUERY = (
-    f"SELECT count(*), coalesce(sum((agent_index << 32 | sequence) % {_MODULUS} "
-    f"* (entry_index % {_MODULUS}) % {_MODULUS}), 0) FROM decisions"
-)
+_DECISION_TERM = f"(agent_index << 32 | sequence) % {_MODULUS} * (entry_index % {_MODULUS}) % {_MODULUS}"
 # Each half of a bitmap is weighted by `key >> 5`, so that every key adds a term of its own.
-_BITMAP_SUM_QUERY = (
-    f"SELECT coalesce(sum((bitmap & 0xFFFFFFFF) * (2 * bucket % {_MODULUS}) % {_MODULUS} "
-    f"+ (bitmap >> 32 & 0xFFFFFFFF) * ((2 * bucket + 1) % {_MODULUS}) % {_MODULUS}), 0) % {_MODULUS} "
-    "FROM decision_bitmaps"
+_BITMAP_TERM = (
+    f"(bitmap & 0xFFFFFFFF) * (2 * bucket % {_MODULUS}) % {_MODULUS} "
+    f"+ (bitmap >> 32 & 0xFFFFFFFF) * ((2 * bucket + 1) % {_MODULUS}) % {_MODULUS}"
 )
 _KEY_COUNT_QUERY = (
     "SELECT count(*) FROM json_each(?) CROSS JOIN decisions "
@@ -90,6 +86,17 @@ def _checkpoint_matches(archive: Archive, parent: State, state: State) -> bool:
     return version <= parent.version or archive.policies.read_checkpoint(version).digest == expected_digest
 
 
+def _sum_terms(archive: Archive, table: str, term: str) -> tuple[int, int]:
+    """Return the row count and the sum of `term`.
+
+    SQLite's `sum` fails at 2**63. A term's 16-bit halves need 2**47 rows for that, more than a file can hold.
+    """
+    ((row_count, high_sum, low_sum),) = archive.connection.execute(
+        f"SELECT count(*), sum(({term}) >> 16), sum(({term}) & 0xFFFF) FROM {table}"
+    ).fetchall()
+    return row_count, ((high_sum or 0) << 16) + (low_sum or 0)
+
+
 def find_any_mismatch(archive: Archive) -> str:
     """Check the derived tables against all entries. Returns as `find_recent_mismatch`."""
     connection, agents = archive.connection, _ExpectedAgents()
@@ -113,12 +120,13 @@ def find_any_mismatch(archive: Archive) -> str:
             decision_count += len(keys)
             decision_sum += int((keys % _MODULUS * (entry.index % _MODULUS) % _MODULUS).sum())
             bitmap_sum += int((((keys >> 5) % _MODULUS << (keys & 31)) % _MODULUS).sum())
+    _, stored_bitmap_sum = _sum_terms(archive, "decision_bitmaps", _BITMAP_TERM)
     checks = {
         "state": state == archive.state,
         "agents": agents.matches_table(archive),
         "versions": versions.fetchone() is None,
         "rounds": rounds.fetchone() is None,
-        "decisions": connection.execute(_DECISION_SUM_QUERY).fetchall() == [(decision_count, decision_sum)],
-        "decision_bitmaps": connection.execute(_BITMAP_SUM_QUERY).fetchall() == [(bitmap_sum % _MODULUS,)],
+        "decisions": _sum_terms(archive, "decisions", _DECISION_TERM) == (decision_count, decision_sum),
+        "decision_bitmaps": stored_bitmap_sum % _MODULUS == bitmap_sum % _MODULUS,
     }
     return next((table for table, is_intact in checks.items() if not is_intact), "")
