@@ -2,15 +2,18 @@
 
 import os
 import signal
+import sys
 
 import pytest
+from msgspec.structs import replace
 
+from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.supervisor.log_file import MAX_LOG_BYTES, ROTATED_LOG_COUNT, get_log_path, rotate_log
 from tests.cluster.harness import wait_until
-from tests.server.harness import JOB
+from tests.server.harness import JOB, fetch_public_page
 
 
 def test_rotation_keeps_the_newest_logs_and_the_writers_descriptor(tmp_path):
@@ -54,3 +57,35 @@ def test_cluster_whose_learners_cannot_start_is_not_ready(tmp_path, monkeypatch)
         assert "serving" not in [replica.state for replica in admin.get_status().replicas]
         with pytest.raises(FleetgradError, match="process=learner exits repeatedly"):
             cluster.wait_until_ready(timeout_seconds=2)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_every_hung_process_is_restarted_while_another_replica_is_down(tmp_path):
+    names = ("archiver", "gateway-0", "learner", "admin")
+    with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+        cluster.stop_replicas("replica-2")
+        hung_processes = [cluster.list_processes("replica-1")[name] for name in names]
+        for process in hung_processes:
+            process.suspend()
+        admin, expected_detail = AdminClient(cluster.layout.directory), f"process={','.join(names)} hangs"
+        wait_until(lambda: expected_detail in admin.get_status().replicas[1].detail)
+        wait_until(lambda: admin.get_status().replicas[1].state == "serving")
+        assert not any(process.is_running() for process in hung_processes)
+        assert "killing" not in get_log_path(cluster.config_paths["replica-0"]).read_text()
+
+
+@pytest.mark.cluster
+@pytest.mark.slow
+def test_working_directory_provides_plug_ins_but_replaces_no_standard_module(tmp_path, monkeypatch):
+    (tmp_path / "secrets.py").write_text("raise SystemExit(1)")
+    (tmp_path / "local_plant.py").write_text("from gymnasium.envs.classic_control import PendulumEnv")
+    monkeypatch.setattr(sys, "path", [*sys.path, str(tmp_path)])
+    monkeypatch.chdir(tmp_path)
+    job = replace(JOB, environment=EnvironmentConfig(name="local_plant:PendulumEnv", horizon=5))
+    with LocalCluster(tmp_path / "cluster", job) as cluster:
+        admin = AdminClient(cluster.layout.directory)
+        wait_until(lambda: admin.get_status().round_index > 0)
+        wait_until(
+            lambda: "\nfleetgrad_evaluated_return " in fetch_public_page(admin.replicas[0], "/metrics")[1]
+        )

@@ -1,3 +1,5 @@
+import ctypes
+import multiprocessing
 import os
 import subprocess
 import sys
@@ -13,6 +15,11 @@ CALLS = [SimulatorCall("get_process_id", ())]
 
 class ProcessReporter:
     get_process_id = staticmethod(os.getpid)
+
+    def kill_parent_and_keep_gil(self):
+        library = ctypes.PyDLL(None)
+        library.kill(multiprocessing.parent_process().pid, 9)
+        library.sleep(90)
 
     def clear_episodes(self):
         pass
@@ -44,6 +51,12 @@ def test_calls_run_locally_until_children_have_started_and_after_one_is_killed()
         child.kill()
     assert wait_for_result() == os.getpid()
     assert wait_for_child(pool) not in children
+
+
+def test_child_that_keeps_the_gil_exits_when_the_learner_is_killed():
+    call = "pool.start_calls([SimulatorCall('kill_parent_and_keep_gil', ())])[0]()"
+    program = f"from {__name__} import *; wait_for_child(pool := create_pool()); {call}"
+    assert subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=60).returncode == -9
 
 
 def test_children_exit_when_the_learner_is_killed():

@@ -44,7 +44,7 @@ def start_supervisor(
     preexec_fn: Callable[[], None] | None = None,
 ) -> subprocess.Popen[bytes]:
     """Start a replica in its own session and process group, with its output in `replica.log`."""
-    command = [*command_prefix, sys.executable, *_SUPERVISOR_ARGUMENTS, str(config_path)]
+    command = [*command_prefix, sys.executable, "-P", *_SUPERVISOR_ARGUMENTS, str(config_path)]
     with get_log_path(config_path).open("ab") as log_file:
         return subprocess.Popen(
             [*command, "--storage-only"] if storage_only else command,
@@ -60,7 +60,8 @@ def find_supervisor(config_path: Path) -> psutil.Process | None:
     """Return the process that `start_supervisor` started for `config_path`, if it still runs."""
     arguments = [*_SUPERVISOR_ARGUMENTS, str(config_path)]
     for process in psutil.process_iter(["cmdline"]):
-        if (process.info["cmdline"] or [])[1 : len(arguments) + 1] == arguments:
+        command = [argument for argument in process.info["cmdline"] or [] if argument != "-P"]
+        if command[1 : len(arguments) + 1] == arguments:
             return process
     return None
 
@@ -108,18 +109,19 @@ async def _find_unready_reason(
     if report is None:
         return "the supervisor does not answer"
     if report.state is not ReplicaState.READY or report.archive is None:
-        return f"state={report.state} {report.detail}"
+        return f"state={report.state} {report.detail} {report.process_problem}".rstrip()
     address = config.address
     etcd = create_etcd_client(address, session)
     try:
         await CommitLog(etcd).confirm_head()
-        if "learner" in report.processes:
+        if learner := report.processes.get("learner"):
             for port in (address.agent_http_port, address.admin_port, *address.gateway_ports):
                 _, writer = await asyncio.wait_for(asyncio.open_connection(address.host, port), 1.0)
                 writer.close()
             heartbeats.add(await read_heartbeat(etcd))
             # Without a learner, a replica must still serve devices and `training update`.
-            if len(heartbeats) < 2 and not report.job_problem:
+            has_job_problem = report.job_problem or (learner.is_hung and learner.start_count > 1)
+            if len(heartbeats) < 2 and not has_job_problem:
                 return report.process_problem or "no learner is elected yet"
     except (EtcdError, OSError) as error:
         return report.process_problem or f"{type(error).__name__}: {error}"

@@ -23,6 +23,7 @@ from fleetgrad.server.connections import (
     serve_routes,
 )
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.heartbeat import send_heartbeats
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.tls import create_admin_server_context, load_server_private_key
 from fleetgrad.storage.commit_log import CommitLog
@@ -66,7 +67,9 @@ async def serve_admin(config: ReplicaConfig) -> None:
             serve_routes(host, address.metrics_port, public_routes, None),
         ):
             migration = migrate_job_inputs(config.name, follower, monitor, service)
-            await asyncio.gather(follower.poll_archive(0.02), reports.follow_reports(), migration)
+            await asyncio.gather(
+                send_heartbeats(), follower.poll_archive(0.02), reports.follow_reports(), migration
+            )
 
 
 def main() -> None:

@@ -3,21 +3,28 @@
 import asyncio
 import logging
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
 from typing import NoReturn
 
+import aiohttp
 import uvloop
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
-from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, create_peer_clients
+from fleetgrad.server.archiver.client import (
+    DAMAGED_ARCHIVE_EXIT_CODE,
+    create_peer_clients,
+    get_replacement_path,
+)
 from fleetgrad.server.archiver.maintenance import maintain_etcd
 from fleetgrad.server.archiver.peer_copy import copy_archive_from_peer
 from fleetgrad.server.archiver.service import Archiver
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.server.connections import create_session, serve_internal_routes
 from fleetgrad.server.files import sync_path
+from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, get_damage_report_path
@@ -28,6 +35,9 @@ _LARGE_ARCHIVE_BYTES = 30_000_000
 _LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
 _REPORT_POLL_SECONDS = 0.25
+_PEER_WAIT_SECONDS = 5.0
+"""For how long a damaged archive stays out of use while no peer has an intact one. They may be starting."""
+_MAX_COPY_RETRY_SECONDS = 15.0
 
 logger = logging.getLogger(__name__)
 
@@ -49,40 +59,100 @@ async def _verify_periodically(path: Path, first_delay_seconds: float) -> NoRetu
         due_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
 
 
-async def _run_archiver(config: ReplicaConfig) -> None:
-    config.archive_path.parent.mkdir(parents=True, exist_ok=True)
-    sync_path(config.data_path)
-    async with create_session(config) as session:
-        if not config.archive_path.exists():
-            await copy_archive_from_peer(session, create_peer_clients(config, session), config.archive_path)
+async def _serve_archive(config: ReplicaConfig, archiver: Archiver) -> None:
+    async with (
+        serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()),
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(archiver.watch_log())
+        tasks.create_task(archiver.follow_log())
+        tasks.create_task(maintain_etcd(config, archiver))
+
+
+async def _serve_damaged_archive(config: ReplicaConfig, archiver: Archiver) -> None:
+    """Every read verifies its rows, so the replica can still serve what the damage has not affected."""
+    try:
+        await archiver.mark_damaged()
+        await _serve_archive(config, archiver)
+    except* DamagedArchiveError as errors:
+        logger.error("cannot use the damaged archive: %s", errors.exceptions[0])
+
+
+class _ArchiverProcess:
+    def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession) -> None:
+        self._config = config
+        self._session = session
+        self._archiver: Archiver | None = None
+        self._has_reliable_checksums = True
+        self._problem = ""
+
+    def create_heartbeat(self) -> Heartbeat | None:
+        return None if self._archiver and self._archiver.is_blocked else Heartbeat(problem=self._problem)
+
+    async def run_until_replaceable(self) -> None:
+        """Return once the archive is damaged, and a verified copy of a peer's is ready to replace it."""
+        path = self._config.archive_path
+        shutil.rmtree(get_replacement_path(self._config).parent, ignore_errors=True)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        sync_path(self._config.data_path)
+        if not path.exists():
+            await copy_archive_from_peer(
+                self._session, create_peer_clients(self._config, self._session), path
+            )
+        try:
+            await self._serve_intact_archive()
+        except* DamagedArchiveError as errors:
+            self._problem = f"{errors.exceptions[0]}; it is kept until a peer delivers an intact copy"
+        logger.error("%s", self._problem)
+        await self._wait_for_replacement()
+
+    async def _serve_intact_archive(self) -> None:
+        path = self._config.archive_path
         # A migration derives the checksums from the rows, so until a verification they prove nothing.
-        is_migrated = needs_migration(config.archive_path)
-        archive = Archive(config.archive_path)
-        is_complete = is_migrated or config.archive_path.stat().st_size < _LARGE_ARCHIVE_BYTES
-        verify_archive(config.archive_path, is_complete)
+        is_migrated = await asyncio.to_thread(needs_migration, path)
+        self._has_reliable_checksums = not is_migrated
+        self._archiver = Archiver(self._config, self._session, await asyncio.to_thread(Archive, path))
+        is_complete = is_migrated or path.stat().st_size < _LARGE_ARCHIVE_BYTES
+        await asyncio.to_thread(verify_archive, path, is_complete)
+        self._has_reliable_checksums = True
         delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_complete else _LARGE_ARCHIVE_DELAY_SECONDS
-        archiver = Archiver(config, session, archive)
-        async with (
-            serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()),
-            asyncio.TaskGroup() as tasks,
-        ):
-            tasks.create_task(archiver.watch_log())
-            tasks.create_task(archiver.follow_log())
-            tasks.create_task(maintain_etcd(config, archiver))
-            tasks.create_task(_verify_periodically(config.archive_path, delay_seconds))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_serve_archive(self._config, self._archiver))
+            tasks.create_task(_verify_periodically(path, delay_seconds))
+
+    async def _wait_for_replacement(self) -> None:
+        """A copy must pass the check that this archive failed, so a cause that all share discards none."""
+        path, peers = get_replacement_path(self._config), create_peer_clients(self._config, self._session)
+        path.parent.mkdir(parents=True)
+        min_head_index = max(self._archiver.status.head_index if self._archiver else 0, 1)
+        usable_archiver = self._archiver if self._has_reliable_checksums else None
+        resume_time, retry_seconds = time.monotonic() + _PEER_WAIT_SECONDS, 0.25
+        service: asyncio.Task[None] | None = None
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                start_time = time.monotonic()
+                await copy_archive_from_peer(self._session, peers, path, min_head_index)
+                if path.exists():
+                    break
+                if usable_archiver and not service and time.monotonic() > resume_time:
+                    service = tasks.create_task(_serve_damaged_archive(self._config, usable_archiver))
+                await asyncio.sleep(retry_seconds + time.monotonic() - start_time)
+                retry_seconds = min(1.5 * retry_seconds, _MAX_COPY_RETRY_SECONDS)
+            if service:
+                service.cancel()
 
 
 async def _run_until_failure(config: ReplicaConfig) -> NoReturn:
     """Exit without joining the verification thread. Every write is a transaction, so any exit is safe."""
-    exit_code = 1
     try:
-        await _run_archiver(config)
-    except* DamagedArchiveError as errors:
-        logger.error("%s", errors.exceptions[0])
-        exit_code = DAMAGED_ARCHIVE_EXIT_CODE
+        async with create_session(config) as session, asyncio.TaskGroup() as tasks:
+            process = _ArchiverProcess(config, session)
+            tasks.create_task(send_heartbeats(process.create_heartbeat))
+            await process.run_until_replaceable()
+            os._exit(DAMAGED_ARCHIVE_EXIT_CODE)
     except* Exception:
         logger.exception("the archiver failed")
-    os._exit(exit_code)
+    os._exit(1)
 
 
 def main() -> None:

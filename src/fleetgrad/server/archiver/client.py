@@ -1,5 +1,7 @@
 """The internal API of a replica's archiver."""
 
+from pathlib import Path
+
 import aiohttp
 import msgspec
 
@@ -11,6 +13,11 @@ STATUS_PATH = "/v1/status"
 ENTRIES_PATH = "/v1/entries"
 FILE_PATH = "/v1/file"
 DAMAGED_ARCHIVE_EXIT_CODE = 3
+"""The archive is damaged, and a verified copy of a peer's is at `get_replacement_path`."""
+
+
+def get_replacement_path(config: ReplicaConfig) -> Path:
+    return config.data_path / "replacement-archive" / config.archive_path.name
 
 
 class ArchiveStatus(msgspec.Struct, frozen=True):
@@ -27,6 +34,8 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     """Why the last attempt to follow the log failed."""
     format_version: int = 0
     """Of the archive. 0 before release 0.6.0."""
+    is_damaged: bool = False
+    """It failed a verification, and stays in use only until a peer delivers an intact copy."""
 
     @property
     def has_later_format(self) -> bool:

@@ -29,7 +29,9 @@ def compute_trim_index(
 async def _trim_log(config: ReplicaConfig, archiver: Archiver) -> None:
     """Ask the archivers themselves: a stored record would still count a disk that is lost."""
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in archiver.peers))
-    archived_indexes = [status.head_index for status in (archiver.status, *statuses) if status]
+    archived_indexes = [
+        status.head_index for status in (archiver.status, *statuses) if status and not status.is_damaged
+    ]
     trim_index = compute_trim_index(archived_indexes, config.majority_count, config.retained_entry_count)
     if trim_index > archiver.status.trim_index:
         await archiver.log.trim_entries(trim_index)

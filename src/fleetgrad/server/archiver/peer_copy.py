@@ -99,19 +99,26 @@ async def _download_file(session: aiohttp.ClientSession, url: str, path: Path) -
         await asyncio.sleep(_RETRY_SECONDS)
     async with response:
         response.raise_for_status()
-        with receive_archive_file(path) as file:
+        with contextlib.ExitStack() as stack:
+            file = stack.enter_context(receive_archive_file(path))
             async for chunk in response.content.iter_any():
                 file.write(chunk)
+            await asyncio.to_thread(stack.pop_all().close)  # the verification must not delay heartbeats
 
 
 async def copy_archive_from_peer(
-    session: aiohttp.ClientSession, peers: Sequence[ArchiverClient], path: Path
+    session: aiohttp.ClientSession, peers: Sequence[ArchiverClient], path: Path, min_head_index: int = 1
 ) -> None:
     """Create the absent archive at `path` from the first peer that delivers an intact one, if any does."""
     remove_database(path)
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
     for peer, status in zip(peers, statuses, strict=True):
-        if status is None or status.head_index == 0 or status.has_later_format:
+        if (
+            status is None
+            or status.head_index < min_head_index
+            or status.has_later_format
+            or status.is_damaged
+        ):
             continue
         logger.info("copying the archive of %s at head_index=%d", peer.url, status.head_index)
         try:

@@ -5,9 +5,11 @@ import bisect
 import contextlib
 import itertools
 import logging
+import math
 import sqlite3
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar
 
 import aiohttp
@@ -38,6 +40,7 @@ _BATCH_BYTES = 2 * MAX_ENTRY_BYTES
 _POLL_SECONDS = 0.25
 _MIN_RETRY_SECONDS = 1.0
 _MAX_RETRY_SECONDS = 30.0
+_SLOW_ACCESS_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -53,14 +56,27 @@ class Archiver:
             config.archive_path.stat().st_ino,
             format_version=ARCHIVE_FORMAT_VERSION,
         )
+        self._access_start_time = math.inf
         self._config = config
         self._rejected_index = 0
         self._retry_seconds = _MIN_RETRY_SECONDS
         self._archive = archive
         self._archive_lock = asyncio.Lock()
+        self._executor = ThreadPoolExecutor(1, "archive")
+        """A cancelled call releases the lock, but still uses the connection."""
         self._file_server = ArchiveFileServer(config.archive_path, self._archive_lock)
         self._head_changed = asyncio.Event()
         self._damage: DamagedArchiveError | None = None
+
+    @property
+    def is_blocked(self) -> bool:
+        """True while one read or write of the archive takes unusually long."""
+        return time.monotonic() - self._access_start_time > _SLOW_ACCESS_SECONDS
+
+    async def mark_damaged(self) -> None:
+        """Prepare to follow the log again after a cancellation, which may have interrupted an append."""
+        await self._append_entries([])
+        self.status = replace(self.status, is_damaged=True)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -87,8 +103,12 @@ class Archiver:
     async def _use_archive(self, function: Callable[[], Result]) -> Result:
         """Run `function` in a thread, so that a slow disk does not delay status requests."""
         async with self._archive_lock:
-            with detect_damage():
-                return await asyncio.to_thread(function)
+            self._access_start_time = time.monotonic()
+            try:
+                with detect_damage():
+                    return await asyncio.wrap_future(self._executor.submit(function))
+            finally:
+                self._access_start_time = math.inf
 
     async def watch_log(self) -> NoReturn:
         """Wake `follow_log` at each append. Polling alone would be correct, but slower."""
@@ -100,7 +120,7 @@ class Archiver:
 
     async def follow_log(self) -> NoReturn:
         """Apply committed entries forever. Raises `DamagedArchiveError`."""
-        while self._damage is None:
+        while self._damage is None or self.status.is_damaged:
             self._head_changed.clear()
             try:
                 await self._catch_up()

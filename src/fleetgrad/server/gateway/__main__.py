@@ -8,6 +8,7 @@ from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.http import HttpListener, raise_connection_limit
 from fleetgrad.server.gateway.service import GatewayService
 from fleetgrad.server.gateway.udp import serve_udp
+from fleetgrad.server.heartbeat import send_heartbeats
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.tls import load_server_private_key
 
@@ -23,6 +24,7 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
             serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),
             asyncio.TaskGroup() as tasks,
         ):
+            tasks.create_task(send_heartbeats())
             tasks.create_task(follower.poll_archive())
             tasks.create_task(service.serve_batches())
             tasks.create_task(serve_udp(config.listen_host, address.agent_udp_port, receive))

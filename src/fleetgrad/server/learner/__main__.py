@@ -7,11 +7,12 @@ import os
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
 from fleetgrad.server.learner.candidates import CandidateCollector
 from fleetgrad.server.learner.election import TAKEOVER_SECONDS, LearnerElection
 from fleetgrad.server.learner.job import JobLearner
 from fleetgrad.server.learner.mirror import PendingMirror
-from fleetgrad.server.learner.service import LearnerService, StepTimeoutError
+from fleetgrad.server.learner.service import LearnerService, StepTimeoutError, get_step_timeout_seconds
 from fleetgrad.server.learner.worker import StepError, StepWorker
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.tls import load_server_private_key
@@ -39,11 +40,13 @@ async def serve_learner(config: ReplicaConfig) -> None:
     follower = ArchiveFollower(config.archive_path)
     server_private_key = load_server_private_key(config)
     learner = JobLearner(config, follower, server_private_key)
-    await learner.load_or_exit()
     mirror = PendingMirror(follower.archive, server_private_key)
     gateway_urls = [replica.format_url(port) for replica in config.peers for port in replica.gateway_ports]
     gateway_urls += map(config.format_local_url, config.address.gateway_ports)
     async with create_session(config) as session, asyncio.TaskGroup() as tasks:
+        # An environment's native call can keep the GIL, so that no timeout within this process expires.
+        tasks.create_task(send_heartbeats(lambda: Heartbeat(get_step_timeout_seconds(follower.state))))
+        await learner.load_or_exit()
         service = LearnerService(
             follower,
             CommitLog(create_local_etcd_client(config, session)),

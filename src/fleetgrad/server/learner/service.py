@@ -20,6 +20,7 @@ from fleetgrad.coordinator.commit import (
     WaitForRows,
 )
 from fleetgrad.coordinator.entries import Round
+from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
@@ -64,6 +65,10 @@ class Election(Protocol):
     def is_leader_suspected(self) -> bool: ...
 
     def list_suspected_gateway_urls(self) -> list[str]: ...
+
+
+def get_step_timeout_seconds(state: State) -> float:
+    return max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(state))
 
 
 def _may_commit(election: Election) -> bool:
@@ -117,7 +122,9 @@ class LearnerService:
         worker.start_preparation(follower.state)
         while True:
             # A standby also checks, or it would notice its stuck thread only after its election.
-            timeout_seconds = get_round_wall_seconds(follower.state) + self._step_timeout_seconds
+            timeout_seconds = get_round_wall_seconds(follower.state) + get_step_timeout_seconds(
+                follower.state
+            )
             if worker.preparation_seconds > timeout_seconds:
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
             remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
@@ -162,14 +169,10 @@ class LearnerService:
 
     async def _wait_for_worker(self, work: Awaitable[Result]) -> Result:
         try:
-            async with asyncio.timeout(timeout_seconds := self._step_timeout_seconds):
+            async with asyncio.timeout(timeout_seconds := get_step_timeout_seconds(self._follower.state)):
                 return await work
         except TimeoutError as error:
             raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error
-
-    @property
-    def _step_timeout_seconds(self) -> float:
-        return max(MIN_STEP_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
 
     async def _close_round(self, election: Election, worker: StepWorker) -> None:
         """Commit the open round, or return once that needs a new attempt or another replica."""

@@ -4,7 +4,6 @@ import contextlib
 import logging
 import multiprocessing
 import os
-import threading
 from collections.abc import Callable
 from concurrent.futures import BrokenExecutor, Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from functools import cache, partial
@@ -13,6 +12,7 @@ from typing import Any
 from fleetgrad.arrays import count_threads
 from fleetgrad.learning.prefetch import SimulatorCall
 from fleetgrad.learning.simulator import Simulator
+from fleetgrad.server.supervisor.processes import create_parent_death_hook
 
 logger = logging.getLogger(__name__)
 _child_simulator: Simulator
@@ -26,11 +26,13 @@ class SimulatorPool:
         self.is_enabled = False
         self._simulator, self._create_simulator = simulator, create_simulator
         self._process_count = count_threads() // 2
+        self._spawner = ThreadPoolExecutor(1)
+        """The children end with its thread."""
         self._executor: Future[ProcessPoolExecutor] | None = None
 
     def start_calls(self, calls: list[SimulatorCall]) -> list[Callable[[], Any]]:
         if self.is_enabled and self._process_count > 1:
-            self._executor = self._executor or ThreadPoolExecutor(1).submit(self._start_processes)
+            self._executor = self._executor or self._spawner.submit(self._start_processes)
             try:
                 if self._executor.done():
                     futures = [self._executor.result().submit(_compute_result, call) for call in calls]
@@ -47,7 +49,8 @@ class SimulatorPool:
 
     def _start_processes(self) -> ProcessPoolExecutor:
         context = multiprocessing.get_context("spawn")
-        executor = ProcessPoolExecutor(self._process_count, context, _start_child, (self._create_simulator,))
+        arguments = self._create_simulator, os.getpid()
+        executor = ProcessPoolExecutor(self._process_count, context, _start_child, arguments)
         wait([executor.submit(os.getpid) for _ in range(self._process_count)])
         return executor
 
@@ -57,16 +60,10 @@ class SimulatorPool:
         return call.compute_result(self._simulator)
 
 
-def _start_child(create_simulator: Callable[[], Simulator]) -> None:
+def _start_child(create_simulator: Callable[[], Simulator], parent_pid: int) -> None:
     global _child_simulator
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    create_parent_death_hook(parent_pid)()
     _child_simulator = create_simulator()
-
-
-def _exit_with_parent() -> None:
-    if parent := multiprocessing.parent_process():
-        parent.join()
-        os._exit(0)
 
 
 def _compute_result(call: SimulatorCall) -> object:

@@ -3,14 +3,13 @@
 import asyncio
 import logging
 import os
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from fleetgrad.config.replica import ReplicaConfig
-from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, ArchiveStatus
-from fleetgrad.server.supervisor.processes import ChildProcess
+from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, ArchiveStatus, get_replacement_path
+from fleetgrad.server.supervisor.processes import MonitoredProcess, build_module_command
 
 _POLL_SECONDS = 0.1
 _ENVIRONMENTS = {
@@ -43,12 +42,12 @@ class Services:
         self._config_path = config_path
         reader_arguments = {} if storage_only else _list_reader_arguments(config)
         self._arguments = {"archiver": ["fleetgrad.server.archiver"], **reader_arguments}
-        self.processes = [ChildProcess(name, lock_descriptor) for name in self._arguments]
+        self.processes = [MonitoredProcess(name, lock_descriptor) for name in self._arguments]
         self._archiver, *self._readers = self.processes
         self._archive_inode: int | None = None
 
     async def run(self, get_archive_status: Callable[[], ArchiveStatus | None]) -> None:
-        """Restart each process that exits. Readers start once the archive is verified and not empty."""
+        """Restart each process that exits or hangs. Readers start once the archiver serves an entry."""
         while True:
             try:
                 await self._run_step(get_archive_status())
@@ -57,6 +56,10 @@ class Services:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _run_step(self, status: ArchiveStatus | None) -> None:
+        for process in self.processes:
+            process.kill_if_hung()
+        for reader in self._readers:
+            reader.reap()
         archive_path = self._config.archive_path
         inode = archive_path.stat().st_ino if archive_path.exists() else None
         is_damaged = self._archiver.reap() == DAMAGED_ARCHIVE_EXIT_CODE
@@ -67,17 +70,18 @@ class Services:
             if is_damaged:
                 directory = archive_path.parent
                 damaged_path = directory.rename(directory.with_name(f"damaged-archive-{time.time_ns()}"))
-                logger.error("moved the damaged archive to %s; repairing it from the peers", damaged_path)
+                get_replacement_path(self._config).parent.rename(directory)
+                logger.error("moved the damaged archive to %s; a peer's copy replaces it", damaged_path)
             return
         self._start_if_stopped(self._archiver)
         if status is not None and status.head_index > 0 and status.file_inode == inode:
             self._archive_inode = inode
+        if self._archive_inode is not None:
             for reader in self._readers:
-                reader.reap()
                 self._start_if_stopped(reader)
 
-    def _start_if_stopped(self, process: ChildProcess) -> None:
+    def _start_if_stopped(self, process: MonitoredProcess) -> None:
         if process.may_start:
             arguments = [*self._arguments[process.name], "--config", str(self._config_path)]
-            command = [sys.executable, "-m", "fleetgrad.server", *arguments]
+            command = build_module_command(*arguments)
             process.start(command, {**_ENVIRONMENTS.get(process.name, {}), **os.environ})

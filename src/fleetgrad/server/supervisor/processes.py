@@ -6,9 +6,13 @@ import logging
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from msgspec.structs import replace
+
+from fleetgrad.server.heartbeat import DESCRIPTOR_VARIABLE, HANG_TIMEOUT_SECONDS, HeartbeatMonitor
 from fleetgrad.server.supervisor.reports import ProcessReport
 
 PROCESS_NAME_VARIABLE = "FLEETGRAD_PROCESS"
@@ -17,14 +21,25 @@ _PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_SECONDS = 2.0
 _MIN_START_INTERVAL_SECONDS = 1.0
 _STABLE_SECONDS = 15.0
+_REPORTED_SILENCE_SECONDS = 5.0
+_RECOVERY_HEARTBEAT_COUNT = 6
+"""The successor of a hung process counts as hung until it has sent this many: it may hang again."""
 
 logger = logging.getLogger(__name__)
 
 
-def create_parent_death_hook() -> Callable[[], None]:
-    """Return a `preexec_fn` that has Linux send SIGKILL to the child when the calling thread ends."""
+def build_module_command(module_name: str, *arguments: str) -> list[str]:
+    """Without `-P`, files in the working directory would replace the standard library's modules."""
+    return [sys.executable, "-P", "-m", "fleetgrad.server", module_name, *arguments]
+
+
+def create_parent_death_hook(parent_pid: int | None = None) -> Callable[[], None]:
+    """Return a function that has Linux send SIGKILL to its caller when the thread that started it ends.
+
+    Without `parent_pid`, this process is the parent, and the function is a `preexec_fn`.
+    """
     prctl = ctypes.CDLL(None).prctl
-    parent_pid = os.getpid()
+    parent_pid = parent_pid or os.getpid()
 
     def bind_to_parent() -> None:
         prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
@@ -39,7 +54,7 @@ class ChildProcess:
 
     def __init__(self, name: str, lock_descriptor: int) -> None:
         self.name = name
-        self._lock_descriptor = lock_descriptor
+        self._inherited_descriptors = [lock_descriptor]
         self._process: subprocess.Popen[bytes] | None = None
         self._start_count = 0
         self._early_failure_count = 0
@@ -69,7 +84,7 @@ class ChildProcess:
             command,
             env={**environment, PROCESS_NAME_VARIABLE: self.name},
             stdin=subprocess.DEVNULL,
-            pass_fds=[self._lock_descriptor],
+            pass_fds=self._inherited_descriptors,
             preexec_fn=create_parent_death_hook(),
         )
         self._start_count += 1
@@ -94,3 +109,39 @@ class ChildProcess:
                 self._process.kill()
             await asyncio.sleep(0.01)
         self._process = None
+
+
+class MonitoredProcess(ChildProcess):
+    """A child process that sends heartbeats."""
+
+    def __init__(self, name: str, lock_descriptor: int) -> None:
+        super().__init__(name, lock_descriptor)
+        self.monitor = HeartbeatMonitor()
+        self._inherited_descriptors.append(self.monitor.sender.fileno())
+        self._start_timeout_seconds = HANG_TIMEOUT_SECONDS
+        self._is_killed = self._follows_hang = False
+
+    def get_report(self) -> ProcessReport:
+        monitor = self.monitor
+        is_recovering = self._follows_hang and monitor.heartbeat_count < _RECOVERY_HEARTBEAT_COUNT
+        is_hung = self._is_killed or is_recovering or monitor.silent_seconds > _REPORTED_SILENCE_SECONDS
+        return replace(super().get_report(), is_hung=is_hung, problem=monitor.heartbeat.problem)
+
+    def start(self, command: Sequence[str], environment: Mapping[str, str]) -> None:
+        self._follows_hang, self._is_killed = self._is_killed, False
+        self.monitor.reset_state(self._start_timeout_seconds)
+        super().start(command, {**environment, DESCRIPTOR_VARIABLE: str(self.monitor.sender.fileno())})
+
+    def kill_if_hung(self) -> None:
+        """Call it several times a second. `reap` then sees the exit."""
+        if self._process is None or self._is_killed:
+            return
+        self.monitor.poll_process(self._process.pid)
+        if self.monitor.silent_seconds > (timeout_seconds := self.monitor.heartbeat.timeout_seconds):
+            logger.error(
+                "killing %s: it sent no heartbeat for timeout_seconds=%g", self.name, timeout_seconds
+            )
+            self._process.kill()
+            self._is_killed = True
+            if not self.monitor.heartbeat_count:  # a start that is only slow must succeed in the end
+                self._start_timeout_seconds *= 2

@@ -50,6 +50,10 @@ class ProcessReport(msgspec.Struct, frozen=True):
     start_count: int
     is_failing: bool = False
     """Its recent starts ended with an error within seconds."""
+    is_hung: bool = False
+    """Its heartbeat is overdue, or it was just restarted for that."""
+    problem: str = ""
+    """From its last heartbeat."""
 
 
 class ReplicaReport(msgspec.Struct, frozen=True):
@@ -77,9 +81,15 @@ class ReplicaReport(msgspec.Struct, frozen=True):
 
     @property
     def process_problem(self) -> str:
-        """Names the processes that cannot start. Empty if there are none."""
-        names = [name for name, process in self.processes.items() if process.is_failing]
-        return f"process={','.join(names)} exits repeatedly; see the replica's log" if names else ""
+        """Names the processes that cannot start, hang or cannot do their work. Empty if there are none."""
+        failing_names = ",".join(name for name, process in self.processes.items() if process.is_failing)
+        hung_names = ",".join(name for name, process in self.processes.items() if process.is_hung)
+        problems = [
+            failing_names and f"process={failing_names} exits repeatedly; see the replica's log",
+            hung_names and f"process={hung_names} hangs, and is restarted after its timeout",
+            *(process.problem for process in self.processes.values()),
+        ]
+        return "; ".join(filter(None, problems))
 
     @property
     def has_quorum(self) -> bool:

@@ -1,19 +1,20 @@
 """The evaluated return of committed versions, on few episodes, for monitoring."""
 
 import bisect
-import gc
 import logging
 import math
 import threading
 import time
+from functools import cache, partial
 from pathlib import Path
 
 import numpy as np
 
 from fleetgrad.coordinator.job import read_job
-from fleetgrad.coordinator.job_inputs import load_job
+from fleetgrad.coordinator.job_inputs import LoadedJob, load_job
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.server.admin.documents import ReturnPoint
+from fleetgrad.server.admin.job_process import JobProcess
 from fleetgrad.storage.archive import Archive, open_replica_archive
 
 EPISODE_COUNT = 256
@@ -41,8 +42,31 @@ def sample_versions(archive: Archive) -> list[tuple[float, int]]:
     ]
 
 
+@cache
+def _open_job(archive_path: Path) -> tuple[Archive, LoadedJob]:
+    """Runs in a `JobProcess`, which serves one job."""
+    archive = open_replica_archive(archive_path, page_cache_mib=1)
+    return archive, load_job(read_job(archive), archive.state.spec)
+
+
+def _evaluate_thermostat(archive_path: Path) -> float:
+    (_, job), episodes = _open_job(archive_path), np.arange(EPISODE_COUNT)
+    return float(job.task.compute_baseline_returns(episodes, episodes)["thermostat"].mean())
+
+
+def _evaluate_version(archive_path: Path, version: int) -> tuple[float, float]:
+    """Return the mean return, and the CPU seconds that it took."""
+    (archive, job), episodes = _open_job(archive_path), np.arange(EPISODE_COUNT)
+    start_seconds = time.thread_time()
+    archive.refresh_state()
+    parameters = job.basis.reconstruct(archive.get_coefficients(version))
+    archive.policies.clear_caches()  # each version is evaluated once
+    returns = evaluate_returns(job.basis.spec, parameters, job.task, episodes, episodes)
+    return float(returns.mean()), time.thread_time() - start_seconds
+
+
 class ReturnEvaluator:
-    """Evaluates on a background thread, and only after a request, so an unwatched replica spends nothing."""
+    """Evaluates in a child process, and only after a request, so an unwatched replica spends nothing."""
 
     def __init__(self, archive_path: Path) -> None:
         self.thermostat_return: float | None = None
@@ -60,23 +84,22 @@ class ReturnEvaluator:
     def _run(self) -> None:
         self._is_requested.wait()
         archive = open_replica_archive(self._archive_path, page_cache_mib=1)
+        process = JobProcess()
         while self._is_requested.wait():
             try:
-                self._serve_requests(archive)
+                with process:
+                    self._serve_requests(archive, process)
             except Exception:  # the metric goes missing, which has its own alert
                 logger.exception("cannot evaluate the policy")
                 self.points, self.thermostat_return = [], None
                 time.sleep(_RETRY_SECONDS)
-            gc.collect()  # the previous job's environment may have reference cycles
 
-    def _serve_requests(self, archive: Archive) -> None:
+    def _serve_requests(self, archive: Archive, process: JobProcess) -> None:
         """Return when the job changes. Every version is then evaluated again, on the new job."""
         self.points, self.thermostat_return = [], None
         archive.refresh_state()
         job_index = archive.state.job_index
-        _, _, task, basis = load_job(read_job(archive), archive.state.spec)
-        episodes = np.arange(EPISODE_COUNT)
-        self.thermostat_return = float(task.compute_baseline_returns(episodes, episodes)["thermostat"].mean())
+        self.thermostat_return = process.call_function(partial(_evaluate_thermostat, self._archive_path))
         returns: dict[int, float] = {}
         while self._is_requested.wait():
             archive.refresh_state()
@@ -88,12 +111,9 @@ class ReturnEvaluator:
             self._is_history_requested = False
             returns = {version: returns[version] for _, version in samples if version in returns}
             for _, version in reversed(requested_samples):
-                start_time = time.thread_time()
+                cpu_seconds = 0.0
                 if version not in returns:
-                    parameters = basis.reconstruct(archive.get_coefficients(version))
-                    archive.policies.clear_caches()  # each version is evaluated once
-                    returns[version] = float(
-                        evaluate_returns(basis.spec, parameters, task, episodes, episodes).mean()
-                    )
+                    evaluate_version = partial(_evaluate_version, self._archive_path, version)
+                    returns[version], cpu_seconds = process.call_function(evaluate_version)
                 self.points = [ReturnPoint(v, t, returns[v]) for t, v in samples if v in returns]
-                time.sleep((time.thread_time() - start_time) * (1 / _DUTY_CYCLE - 1))
+                time.sleep(cpu_seconds * (1 / _DUTY_CYCLE - 1))

@@ -65,20 +65,16 @@ class StatusCollector:
         report, workers = await asyncio.gather(self.fetch_report(replica), self.fetch_workers(replica))
         is_recovering = report is not None and report.state is not ReplicaState.READY
         archive = report.archive if report else None
-        job_problem, state = report.job_problem if report else "", summarize_workers(workers)
-        if report and (job_problem or report.process_problem) and state == "serving":
-            state = "degraded"
+        state, detail = summarize_workers(workers), ""
+        if report:
+            if (report.job_problem or report.process_problem) and state == "serving":
+                state = "degraded"
+            problems = filter(None, (report.detail, report.job_problem, report.process_problem))
+            detail = "; ".join(problems) or describe_slow_disk(report.disk_sync_seconds)
         return documents.ReplicaStatus(
             name=replica.name,
             state=report.state.value if report and is_recovering else state,
-            detail=(
-                report.detail
-                or job_problem
-                or report.process_problem
-                or describe_slow_disk(report.disk_sync_seconds)
-            )
-            if report
-            else "",
+            detail=detail,
             lag_entries=max(head_index - archive.head_index, 0) if archive else None,
             pending_agent_count=sum(worker.pending_agent_count for worker in workers if worker),
             release=(report.release or documents.UNREPORTED_RELEASE) if report else "",
