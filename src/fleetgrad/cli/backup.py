@@ -54,6 +54,10 @@ def restore_backup(
         bool,
         typer.Option("--skip-failed-receipts", help="Only list the receipts that cannot be read or applied."),
     ] = False,
+    trusted_environment_name: Annotated[
+        str | None,
+        typer.Option("--trust-environment", help="An updated environment.name that may get a replaced key."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a backup. Devices keep their keys."""
@@ -67,6 +71,7 @@ def restore_backup(
         receipts_directories=receipts_directories or (),
         allows_running_original=allows_running_original,
         skips_failed_receipts=skips_failed_receipts,
+        trusted_environment_name=trusted_environment_name,
     )
     scope = "that have no receipt among those read" if report.receipt_count else "(no receipts were found)"
     warning = (

@@ -17,7 +17,9 @@ from fleetgrad.cli.admin_options import (
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.job import Job, check_job_changes, list_job_changes
+from fleetgrad.coordinator.job_update import check_environment_name
 from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 application = create_application("Pause, resume, roll back, configure, update and audit training.")
 
@@ -92,6 +94,8 @@ def update_job(
     config, client = load_scenario(scenario_path, overrides or ()).job, AdminClient(directory)
     status = client.get_status()
     current, (current_config, spec) = client.read_job(status.job_index), client.get_job()
+    first_config = client.read_job(GENESIS_INDEX).config
+    check_environment_name(*(c.environment.name for c in (config, current_config, first_config)))
     captured = capture_job_update(config, current, spec)
     job = Job(captured.config, captured.inputs)
     changes = list_job_changes(current, job)

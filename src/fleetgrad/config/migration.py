@@ -1,5 +1,6 @@
 """Reading a job that any release has stored. A user's scenario is read strictly instead."""
 
+import sys
 from typing import Any
 
 import msgspec
@@ -27,6 +28,8 @@ def migrate_job(table: dict[str, Any]) -> JobConfig:
     learning = dict(table.get("learning", {}))
     if learning.get("discount") == 0:
         learning["discount"] = None  # before release 0.5.0, 0 selected the automatic discount
+    if learning.get("step_decay_versions", 0) is None:
+        learning["step_decay_versions"] = sys.float_info.max  # release 0.6.0 stored infinity as null
     table = table | {"learning": learning}
     if has_distorted_default_simulator(table):
         table["environment"] = table["environment"] | {"simulator": {}}

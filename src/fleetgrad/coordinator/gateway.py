@@ -242,7 +242,9 @@ class Gateway:
         return settings if settings and settings.digest != request.settings_digest else None
 
     def _needs_settings(self, request: Request) -> bool:
-        return self._committed.state.requires_device_settings and bool(self._find_newer_settings(request))
+        """A device without a digest trains with the settings that it was provisioned with."""
+        is_compared = self._committed.state.requires_device_settings or any(request.settings_digest or b"")
+        return is_compared and bool(self._find_newer_settings(request))
 
     def _add_device_settings(self, exchange: Exchange, reply: Reply) -> None:
         """Tell the device whether it acts, and with which reward and exploration it trains."""

@@ -1,5 +1,6 @@
 """The job as the log stores it, and the rules for changing it. No environment code runs here."""
 
+import json
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -13,8 +14,8 @@ from fleetgrad.config.environment import BUILDINGS
 from fleetgrad.config.migration import has_distorted_default_simulator, migrate_job
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, JobPart, JobUpdate, Step, hash_job
-from fleetgrad.envs.probe import find_probe_difference
+from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, JobPart, JobUpdate, hash_job
+from fleetgrad.envs.probe import find_probe_difference, omit_simulator
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.episode_source import ObservationField
 from fleetgrad.protocol.messages import DeviceSettings
@@ -30,7 +31,9 @@ _FIXED_PREFIXES = (
     "environment.observation_",
 )
 """Devices are provisioned with these. `policy.action_std` is the exception, since replies carry it."""
-_GRADIENT_NEUTRAL_PREFIXES = ("learning.", "environment.simulator")
+GRADIENT_NEUTRAL_PREFIXES = ("learning.", "environment.simulator")
+_OPTION_PREFIXES = ("environment.options.", "environment.simulator_options.")
+"""An option that is None differs from an omitted one."""
 
 
 class JobInputs(msgspec.Struct, frozen=True):
@@ -80,7 +83,7 @@ def _decode_job(job_json: bytes, inputs: bytes) -> Job:
     return job
 
 
-def _join_parts(read_entry: ReadEntry, part_indexes: list[int], last_part: bytes) -> bytes:
+def join_parts(read_entry: ReadEntry, part_indexes: list[int], last_part: bytes) -> bytes:
     """An index of another kind of entry is skipped, so that the job's digest does not match."""
     bodies = (read_entry(index).body for index in part_indexes)
     return b"".join(body.data for body in bodies if isinstance(body, JobPart)) + last_part
@@ -92,19 +95,19 @@ def read_job_entry(read_entry: ReadEntry, job_index: int) -> Job:
     if isinstance(body, Genesis):
         return _decode_job(body.job_json, body.job_inputs)
     assert isinstance(body, JobUpdate)
-    inputs = _join_parts(read_entry, body.part_indexes, body.last_part)
+    inputs = join_parts(read_entry, body.part_indexes, body.last_part)
     if hash_job(body.job_json, inputs) != body.job_digest:
         raise ChainError(f"the job at index={job_index} does not match its job_digest")
     return _decode_job(body.job_json, inputs)
 
 
-def _create_entry_reader(committed: CommittedState) -> ReadEntry:
+def create_entry_reader(committed: CommittedState) -> ReadEntry:
     return lambda index: next(committed.iterate_entries(index, index))
 
 
 def read_job(committed: CommittedState) -> Job:
     """Return the current job, with the current coordinator settings."""
-    job = read_job_entry(_create_entry_reader(committed), committed.state.job_index)
+    job = read_job_entry(create_entry_reader(committed), committed.state.job_index)
     return Job(replace(job.config, coordinator=committed.state.config), job.inputs)
 
 
@@ -112,7 +115,7 @@ def find_job_part(committed: CommittedState, data: bytes) -> Entry | None:
     """Return the entry with `data` among the parts of the current job and of later, unfinished uploads."""
     for entry in committed.iterate_admin_entries():
         if isinstance(entry.body, JobUpdate):
-            parts = map(_create_entry_reader(committed), entry.body.part_indexes)
+            parts = map(create_entry_reader(committed), entry.body.part_indexes)
             return next((part for part in parts if part.body == JobPart(data)), None)
         if entry.body == JobPart(data):
             return entry
@@ -121,10 +124,24 @@ def find_job_part(committed: CommittedState, data: bytes) -> Entry | None:
 
 def _iterate_settings(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     for key, value in table.items():
+        name = prefix + (repr(key) if "." in key else key)
         if isinstance(value, dict):
-            yield from _iterate_settings(value, f"{prefix}{key}.")
+            yield from _iterate_settings(value, f"{name}.")
         else:
-            yield prefix + key, value
+            yield name, value
+
+
+def check_finite_settings(config: JobConfig) -> None:
+    """The log stores the job as JSON, in which an infinite number or NaN would become null."""
+    for name, value in _iterate_settings(msgspec.to_builtins(config, str_keys=True)):
+        try:
+            json.dumps(value, allow_nan=False)
+        except ValueError as error:
+            raise InputError(f"{name}={value} is not finite, so a cluster cannot store it") from error
+
+
+def list_scaling(schema: dict[str, ObservationField]) -> list[tuple[str, float, float]]:
+    return [(name, field.offset, field.scale) for name, field in schema.items()]
 
 
 def _list_values(config: JobConfig, inputs: JobInputs | None) -> dict[str, Any]:
@@ -145,11 +162,18 @@ def list_job_changes(old: Job, new: Job) -> list[str]:
         f"{name}: {old_values.get(name)} -> {new_values.get(name)}"
         for name in old_values | new_values
         if old_values.get(name) != new_values.get(name)
+        or (name.startswith(_OPTION_PREFIXES) and (name in old_values) != (name in new_values))
     ]
-    probes = [decode_probe(job.inputs.probe) for job in (old, new) if job.inputs and job.inputs.probe]
-    is_unexplained = all(change.startswith(("learning.", "policy.")) for change in changes)
-    if is_unexplained and old.inputs and probes and (len(probes) == 1 or find_probe_difference(*probes)):
-        changes.append("environment code")
+    is_unexplained = all(change.startswith((*GRADIENT_NEUTRAL_PREFIXES, "policy.")) for change in changes)
+    if is_unexplained and old.inputs and new.inputs:
+        if old.inputs.probe and new.inputs.probe:
+            probes = [decode_probe(old.inputs.probe), decode_probe(new.inputs.probe)]
+            if any(change.startswith("environment.") for change in changes):
+                probes = list(map(omit_simulator, probes))
+            is_changed = bool(find_probe_difference(*probes))
+        else:  # Buildings are reproducible, so they lack a probe only if `_decode_job` removed it.
+            is_changed = old.inputs.probe != new.inputs.probe and new.config.environment.name != BUILDINGS
+        changes += ["environment code"] * is_changed
     return changes
 
 
@@ -160,45 +184,3 @@ def check_job_changes(changes: list[str]) -> None:
             f"cannot change {changes[is_fixed.index(True)]}, because devices are provisioned with it; "
             "set the committed value, or create a new cluster for this scenario"
         )
-
-
-def create_job_update(
-    committed: CommittedState,
-    job_json: bytes,
-    part_indexes: list[int],
-    last_part: bytes,
-    reason: str,
-    is_migration: bool,
-) -> JobUpdate:
-    """Validate an uploaded job. The body is valid only directly after `committed.state`."""
-    state, read_entry = committed.state, _create_entry_reader(committed)
-    if not all(0 < index <= state.head_index for index in part_indexes):
-        raise InputError(f"part_indexes={part_indexes} are not within head_index={state.head_index}")
-    data = _join_parts(read_entry, part_indexes, last_part)
-    try:
-        config = msgspec.json.decode(job_json, type=JobConfig)
-        inputs = msgspec.msgpack.decode(data, type=JobInputs)
-    except msgspec.DecodeError as error:
-        raise InputError(f"the uploaded job is invalid: {error}") from error
-    current = read_job(committed)
-    changes = list_job_changes(current, Job(config, inputs))
-    check_job_changes(changes)
-    # Without committed inputs, nothing shows whether an operator's files are those of the earlier gradients.
-    keeps_gradients = is_migration or (
-        current.inputs is not None and all(c.startswith(_GRADIENT_NEUTRAL_PREFIXES) for c in changes)
-    )
-    step = Step(state.version + 1, b"", state.policy_digest, state.optimizer_state)
-    settings = create_device_settings(config, inputs.action_std)
-    provisioned_settings = create_device_settings(read_job_entry(read_entry, 1).config, state.spec.action_std)
-    return JobUpdate(
-        job_json=job_json,
-        part_indexes=part_indexes,
-        last_part=last_part,
-        job_digest=hash_job(job_json, data),
-        device_settings=settings,
-        requires_device_settings=settings != provisioned_settings,
-        step=None if keeps_gradients else step,
-        changes=changes,
-        reason=reason,
-        is_migration=is_migration,
-    )

@@ -1,7 +1,6 @@
 """Capturing a job's inputs from files and environment code, and rebuilding its task and basis from them."""
 
 import dataclasses
-import hashlib
 import logging
 from datetime import datetime
 from typing import NamedTuple
@@ -15,13 +14,16 @@ from fleetgrad.config.environment import BUILDINGS, EnvironmentConfig
 from fleetgrad.config.fedpg_br import check_cluster_algorithm
 from fleetgrad.config.intervals import load_time_zone
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.input_digests import compute_digest, compute_file_digests
 from fleetgrad.coordinator.job import (
     Job,
     JobInputs,
+    check_finite_settings,
     check_job_changes,
     decode_probe,
     encode_probe,
     list_job_changes,
+    list_scaling,
 )
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.task import BuildingTask
@@ -74,10 +76,6 @@ def apply_scaling(config: EnvironmentConfig, fields: list[ObservationField]) -> 
     )
 
 
-def _list_scaling(schema: dict[str, ObservationField]) -> list[tuple[str, float, float]]:
-    return [(name, field.offset, field.scale) for name, field in schema.items()]
-
-
 def _encode_nameplates(task: Task) -> bytes:
     if not isinstance(task, BuildingTask) or task.nameplates is None:
         return b""
@@ -85,20 +83,10 @@ def _encode_nameplates(task: Task) -> bytes:
     return safetensors.numpy.save({name: values for name, values in fields.items() if values is not None})
 
 
-def _compute_digests(calendar: Calendar | None, task: Task, spec: PolicySpec) -> dict[str, str]:
-    contents = {
-        "observation_scaling": msgspec.json.encode(_list_scaling(describe_task(task).observation_schema))
-    }
-    if calendar is not None:
-        tariff = None if calendar.prices is None else [calendar.prices]
-        groups = {"weather": calendar.weather, "tariff": tariff, "events": calendar.events}
-        contents |= {name: b"".join(a.tobytes() for a in arrays) for name, arrays in groups.items() if arrays}
-        for name, changes in (("tariff", calendar.price_changes), ("events", calendar.event_changes)):
-            if changes is not None:
-                contents[name] += changes.tobytes()
-    if nameplates := _encode_nameplates(task):
-        contents["environment.simulator.nameplates"] = nameplates
-    digests = {name: hashlib.blake2b(data, digest_size=16).hexdigest() for name, data in contents.items()}
+def _compute_digests(calendar: bytes, task: Task, spec: PolicySpec) -> dict[str, str]:
+    scaling = msgspec.json.encode(list_scaling(describe_task(task).observation_schema))
+    digests = {"observation_scaling": compute_digest(scaling)}
+    digests |= compute_file_digests(calendar, _encode_nameplates(task))
     return digests | ({"initial_weights": spec.initial_weights_digest} if spec.initial_weights_digest else {})
 
 
@@ -114,6 +102,7 @@ def _check_submission_size(spec: PolicySpec) -> None:
 
 
 def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, basis: BlockBasis) -> LoadedJob:
+    check_finite_settings(config)
     check_cluster_algorithm(config.learning.algorithm)
     _check_submission_size(basis.spec)
     create_learner(config.learning, basis, task, seed=0)  # a job that it rejects must not be committed
@@ -125,16 +114,17 @@ def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, ba
             difference,
         )
     spec, description = basis.spec, describe_task(task)
+    encoded_calendar = safetensors.numpy.save(calendar.to_arrays()) if calendar else b""
     inputs = JobInputs(
         observation_schema=description.observation_schema,
         action_description=description.action_description,
         action_std=float(spec.action_std),
-        calendar=safetensors.numpy.save(calendar.to_arrays()) if calendar else b"",
+        calendar=encoded_calendar,
         initial_parameters=basis.initial_parameters.astype("<f4").tobytes()
         if spec.initial_weights_digest
         else b"",
         probe=b"" if difference else encode_probe(probe),
-        digests=_compute_digests(calendar, task, spec),
+        digests=_compute_digests(encoded_calendar, task, spec),
         nameplates=_encode_nameplates(task),
     )
     return LoadedJob(config, inputs, task, basis)
@@ -238,7 +228,7 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
     task = create_task(environment, calendar, nameplates=nameplates)
     _check_dimensions(config, task, spec)
     schemas = (describe_task(task).observation_schema, inputs.observation_schema)
-    for actual, expected in zip(*map(_list_scaling, schemas), strict=True):
+    for actual, expected in zip(*map(list_scaling, schemas), strict=True):
         if actual[0] != expected[0] or not np.allclose(actual[1:], expected[1:], rtol=1e-6, atol=0):
             raise EnvironmentMismatchError(config, f"(name, offset, scale)={actual}, expected {expected}")
     if inputs.probe and (difference := find_probe_difference(decode_probe(inputs.probe), run_probe(task))):

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
+from fleetgrad.coordinator.job import read_job, read_job_entry
 from fleetgrad.coordinator.rollback import RESTORE_REASON, create_restore
 from fleetgrad.coordinator.rollout import change_rollout, find_share
 from fleetgrad.deployment.backup import (
@@ -90,6 +91,18 @@ def _check_source_is_stopped(source: BackupSource) -> None:
                 )
 
 
+def _check_environment_is_trusted(archive: Archive, trusted_name: str | None) -> None:
+    """Before release 0.7.0, any administrator could make the replicas call code that reads the new key."""
+    name = read_job(archive).config.environment.name
+    first_name = read_job_entry(archive.entries.read_entry, GENESIS_INDEX).config.environment.name
+    if name not in (first_name, trusted_name):
+        raise InputError(
+            f"an update changed environment.name from {first_name!r} to {name!r}, and that code could read "
+            "the new server key; undo it with `training update` and take another backup, or, if the "
+            "update is yours, pass --trust-environment with that name"
+        )
+
+
 def restore_backup(
     backup_directory: Path,
     cluster_directory: Path,
@@ -99,6 +112,7 @@ def restore_backup(
     receipts_directories: Sequence[Path] = (),
     allows_running_original: bool = False,
     skips_failed_receipts: bool = False,
+    trusted_environment_name: str | None = None,
 ) -> RestoreReport:
     """Write a new cluster directory that continues the backup's log. The backup is not modified.
 
@@ -118,6 +132,8 @@ def restore_backup(
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)
+                if replaces_server_key:
+                    _check_environment_is_trusted(archive, trusted_environment_name)
                 replay = replay_receipts(archive, files, now)
                 if replay.failures and not skips_failed_receipts:
                     raise InputError(

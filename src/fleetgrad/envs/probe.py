@@ -56,6 +56,13 @@ def run_probe(task: Task) -> FloatArray:
     return np.nan_to_num(values, posinf=0, neginf=0)
 
 
+def omit_simulator(probe: FloatArray) -> FloatArray:
+    """Return a copy of `probe` with zeros for the simulator's population."""
+    probe = probe.copy()
+    probe[_POPULATIONS.index("simulator"), :, :, :] = 0
+    return probe
+
+
 def find_probe_difference(expected: FloatArray, actual: FloatArray) -> str:
     """Describe the first difference that rounding cannot explain, or return an empty string."""
     if expected.shape != actual.shape:

@@ -78,6 +78,8 @@ class AdminService:
         await self._wait_for_index(await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS))
 
     async def _answer_request(self, request: api.Request) -> object:
+        if isinstance(request, api.UpdateJob) and request.is_migration:
+            raise InputError("is_migration=True is reserved for a replica's own migration of the job")
         if isinstance(request, api.WriteRequest):
             return await self.commit_write(request)
         if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:

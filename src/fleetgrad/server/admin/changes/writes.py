@@ -25,7 +25,8 @@ from fleetgrad.coordinator.entries import (
     Round,
     encode_entry,
 )
-from fleetgrad.coordinator.job import create_job_update, find_job_part
+from fleetgrad.coordinator.job import find_job_part
+from fleetgrad.coordinator.job_update import create_job_update
 from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import change_rollout

@@ -139,9 +139,8 @@ def _describe_devices(device_count: int, first_names: list[str]) -> str:
 
 def is_audited(body: entries.EntryBody) -> bool:
     """The upload of a job, and a replica's migration of one, are no decision of an administrator."""
-    return not (
-        isinstance(body, entries.JobPart) or (isinstance(body, entries.JobUpdate) and body.is_migration)
-    )
+    is_migration = isinstance(body, entries.JobUpdate) and body.is_migration and not body.changes
+    return not (isinstance(body, entries.JobPart) or is_migration)
 
 
 def _describe_agents(archive: Archive, agent_indexes: list[int]) -> str:
