@@ -117,7 +117,8 @@ def test_infinite_setting_is_refused(changes):
 
 def test_infinite_setting_of_an_earlier_release_opens():
     entry = decode_entry(create_genesis_entry(TANK_JOB))
-    job = replace(TANK_JOB, learning=replace(TANK_JOB.learning, step_decay_versions=math.inf))
+    job = read_job_entry(lambda _: entry, 1).config
+    job = replace(job, learning=replace(job.learning, step_decay_versions=math.inf))
     entry = replace(entry, body=replace(entry.body, job_json=msgspec.json.encode(job)))
     assert 1 + 10**9 / read_job_entry(lambda _: entry, 1).config.learning.step_decay_versions == 1
 

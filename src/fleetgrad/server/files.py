@@ -50,7 +50,8 @@ def write_file_durably(path: Path, content: bytes, mode: int = 0o600) -> None:
     """Replace `path` atomically. After a power loss it has either the old or the new content."""
     create_directory_durably(path.parent)
     staging_path = get_staging_path(path)
-    with open(staging_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as staging_file:
+    staging_path.unlink(missing_ok=True)  # an existing file would keep its owner and mode
+    with open(staging_path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as staging_file:
         staging_file.write(content)
         staging_file.flush()
         os.fsync(staging_file.fileno())
