@@ -61,15 +61,16 @@ def run_band_edge(case: Case) -> Run:
 
 def run_schedule(case: Case, schedule: PrecoolingSchedule, day_count: int | None = None) -> Run:
     """The schedule gets the policy's comfort limits, its gradual recovery and its interlock."""
-    is_heating, previous_setpoint = case.season.is_heating, np.nan
+    is_heating = case.season.is_heating
     with Plant(case) as plant:
         rules = SetpointRules(plant.nameplate, MIN_SETPOINT, MAX_SETPOINT, case.house.own_setpoints)
+        previous = np.nan, plant.nameplate.preferred_temperature.item()
         for action in create_precooling_planner(case.days)(schedule).T[:day_count].ravel().tolist():
             temperature = plant.last_hour.sensor_temperature
             setpoints = rules.limit_recovery(
-                rules.convert_action(action, is_heating, "fallback"), temperature, previous_setpoint
+                rules.convert_action(action, is_heating, "fallback"), temperature, previous[1]
             )
-            setpoints = rules.apply_interlock(setpoints, is_heating, temperature)
+            setpoints = rules.apply_interlock(setpoints, is_heating, temperature, previous)
             plant.run_hour(setpoints.heating, setpoints.cooling)
-            previous_setpoint = setpoints.heating
+            previous = setpoints.cooling, setpoints.heating
     return plant.get_run()

@@ -9,6 +9,7 @@ from typing import NamedTuple, get_args
 import numpy as np
 
 from fleetgrad.agent.building_log import DayLog
+from fleetgrad.agent.control_state import ControlState
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
 from fleetgrad.agent.sources import Gradient, TaskSource
@@ -19,6 +20,7 @@ from fleetgrad.estimation.building_inputs import (
     PLAN_RANGES,
     DayPlan,
     Readings,
+    convert_hour,
     convert_nameplate,
     convert_number,
     convert_plan,
@@ -26,7 +28,6 @@ from fleetgrad.estimation.building_inputs import (
     convert_time,
 )
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
-from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.day_records import (
     DISABLED_SETPOINT,
@@ -53,7 +54,6 @@ __all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints"
 
 _EPISODE_COUNT = 4
 _MAX_FORECAST_ERROR = 20.0  # K from the measured outdoor temperature
-_BALANCE_TEMPERATURE = 15.0  # °C outdoors, below which a building without a forecast or a log heats
 _RECOVERABLE_FAULTS = (DeviceFault.INVALID_PLAN, DeviceFault.STORAGE)
 """A policy still acts under these, if the day's plan could be completed."""
 
@@ -66,6 +66,14 @@ class _CheckResult(NamedTuple):
     actions: FloatArray
 
 
+def _convert_checked_plan(plan: DayPlan | None, hour: int, readings: Readings) -> dict[str, FloatArray]:
+    """Return the arrays of `plan`, without a forecast that the outdoor sensor contradicts."""
+    arrays = convert_plan(plan)
+    if abs(arrays["outdoor_temperatures"][hour] - readings.outdoor_temperature) > _MAX_FORECAST_ERROR:
+        arrays["outdoor_temperatures"][:] = np.nan
+    return arrays
+
+
 class BuildingController:
     """Call `choose_setpoint` at the start of every hour, and make this the source of `AgentRuntime`.
 
@@ -73,7 +81,7 @@ class BuildingController:
 
     Args:
         nameplate: With one number in each field, and a capacity of 0 for absent equipment.
-        state_directory: Keeps the log and the best version. It may be that of `AgentRuntime`.
+        state_directory: Keeps the log, the last call and the best version. `AgentRuntime` may share it.
         min_setpoint, max_setpoint: Comfort limits in °C, which no policy or schedule can override.
         own_setpoints: The occupant's (heating, cooling) setpoints in °C, which hold while no policy acts.
             By default, the day's mode holds `nameplate.preferred_temperature`.
@@ -96,6 +104,7 @@ class BuildingController:
         self._has_heating = self._nameplate.heating_capacity is not None
         self._rules = SetpointRules(self._nameplate, min_setpoint, max_setpoint, own_setpoints)
         self._records = DayLog(state_directory, self._nameplate)
+        self._state = self._records.read_control_state()
         self._best_policy = self._records.read_best_policy(basis.spec)
         self._checked_inputs: object = None
         self._check_result: _CheckResult | None = None
@@ -138,14 +147,21 @@ class BuildingController:
         if math.isnan(readings.indoor_temperature + sum(ratios)) or (has_override and math.isnan(override)):
             faults.append(DeviceFault.INVALID_SENSOR)
 
-        today = setpoints = self.acting_version = None
+        state = self._state = self._state or ControlState.from_log(list(self._records), override)
+        today = undated_day = setpoints = self.acting_version = None
         is_free = math.isnan(override) and switch != "off"
         try:
             with np.errstate(all="ignore"):
-                if (time := convert_time(plan, hour)) is None or not (today := self._records.open_day(time)):
+                time = convert_time(plan, hour)
+                today = None if time is None else self._records.open_day(time, state)
+                state.advance_clock(time, today is not None, convert_hour(hour), readings.outdoor_temperature)
+                hour = state.hour
+                if today is None:
                     faults.append(DeviceFault.INVALID_CLOCK)
+                    undated_day = DayRecord(0)  # it is not logged, but its forecast selects the mode
+                    undated_day.apply_plan(_convert_checked_plan(plan, hour, readings), hour)
+                    undated_day.select_mode(self._nameplate, None)
                 else:
-                    hour = time % HOUR_COUNT
                     faults += self._record_inputs(today, hour, plan, readings, panel_switch)
                     may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
                     setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
@@ -153,20 +169,25 @@ class BuildingController:
             logger.exception("holding the occupant's own setpoints")
             faults.append(DeviceFault.OTHER)
 
-        is_heating = self._select_mode(readings, switch)
+        is_heating = self._has_heating and state.select_mode(self._nameplate, today or undated_day, readings)
+        if switch in ("heat", "cool"):
+            is_heating = switch == "heat"
+        if not has_override:
+            state.end_override(is_certain=occupant_setpoint is None)
         if not math.isnan(override):
-            setpoints = self._rules.convert_override(override, is_heating, switch)
+            is_heating = state.hold_override(override, is_heating, switch)
+            setpoints = self._rules.convert_override(override, is_heating)
         elif setpoints is None:
             setpoints = self._rules.get_own_setpoints(is_heating)
-        if policy and today and is_free:
-            previous_setpoint = self._records.get_previous_heating_setpoint(hour)
-            setpoints = self._rules.limit_recovery(setpoints, readings.indoor_temperature, previous_setpoint)
-        setpoints = self._rules.apply_interlock(setpoints, is_heating, readings.indoor_temperature)
+        indoor, can_heat = readings.indoor_temperature, switch in ("auto", "heat")
+        if policy and is_free:
+            setpoints = self._rules.limit_recovery(setpoints, indoor, state.get_recovery_start(indoor))
+        setpoints = self._rules.apply_interlock(setpoints, is_heating, indoor, state.get_previous_setpoints())
+        state.record_setpoints(setpoints, can_heat)
+        self._records.save_control_state(state)
         if today:
             today.setpoints[hour] = setpoints.cooling if switch in ("auto", "cool") else DISABLED_SETPOINT
-            today.heating_setpoints[hour] = (
-                setpoints.heating if switch in ("auto", "heat") else -DISABLED_SETPOINT
-            )
+            today.heating_setpoints[hour] = setpoints.heating if can_heat else -DISABLED_SETPOINT
             today.is_policy[hour] = self.acting_version is not None if is_free else math.nan
             self._records.save_day(today)
         self._set_fault([*faults, self._records.fault][0])
@@ -197,13 +218,9 @@ class BuildingController:
         self, today: DayRecord, hour: int, plan: DayPlan | None, readings: Readings, switch: Switch
     ) -> list[DeviceFault]:
         """Log the inputs, refit the model on a new day, and return the faults of both."""
-        arrays = convert_plan(plan)
-        if abs(arrays["outdoor_temperatures"][hour] - readings.outdoor_temperature) > _MAX_FORECAST_ERROR:
-            arrays["outdoor_temperatures"][:] = np.nan
+        arrays = _convert_checked_plan(plan, hour, readings)
         today.apply_plan(arrays, hour)
-        if self._has_heating and switch in ("heat", "cool"):
-            today.is_heating = switch == "heat"
-        today.select_mode(self._nameplate)
+        today.select_mode(self._nameplate, switch == "heat" if switch in ("heat", "cool") else None)
         self._records.record_readings(hour, readings)
         if today is not self._fitted_day and today.has_plan:
             self._start_day(today)
@@ -230,15 +247,6 @@ class BuildingController:
         self._fitted_day = today
         if self._best_policy:
             self._records.save_best_policy(self._basis.spec, self._best_policy)
-
-    def _select_mode(self, readings: Readings, switch: Switch) -> bool:
-        """Return whether to heat: by the switch, or else by the latest forecast, or else by the sensor."""
-        if not self._has_heating or switch in ("heat", "cool"):
-            return self._has_heating and switch == "heat"
-        modes = [record.is_heating for record in list(self._records)[-2:] if record.is_heating is not None]
-        if modes and self._records.is_current:
-            return modes[-1]
-        return readings.outdoor_temperature < _BALANCE_TEMPERATURE
 
     def _plan_setpoints(self, policy: Policy | None, today: DayRecord, hour: int) -> Setpoints | None:
         """Return the setpoints of a version or of the schedule, or None if neither acts."""

@@ -1,4 +1,4 @@
-"""A controller's durable state: its latest days and its best version. No clock or disk failure raises."""
+"""A controller's durable state: its latest days, last call and best version. No disk failure raises."""
 
 import logging
 import math
@@ -7,18 +7,18 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
+from fleetgrad.agent.control_state import ControlState
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.estimation.building_inputs import Readings
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.day_records import DayRecord
+from fleetgrad.estimation.own_building import LOG_DAY_COUNT
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import DeviceFault
-
-LOG_DAY_COUNT = 28
 
 Value = TypeVar("Value")
 logger = logging.getLogger(__name__)
@@ -35,7 +35,6 @@ class DayLog:
         self._directory, self._nameplate = directory, nameplate
         self.fault = DeviceFault.NONE
         """STORAGE from a failed read or write until the next day that follows a logged hour."""
-        self._unconfirmed_time: int | None = None
         self._has_recorded = False
         names = map(_get_file_name, range(LOG_DAY_COUNT))
         records = filter(None, (self._read_document(name, self._decode_day) for name in names))
@@ -47,22 +46,17 @@ class DayLog:
     def __iter__(self) -> Iterator[DayRecord]:
         return iter(self._records)
 
-    @property
-    def is_current(self) -> bool:
-        """False while a jump of the clock is unconfirmed: the latest day may then be months old."""
-        return self._unconfirmed_time is None
-
-    def open_day(self, time: int) -> DayRecord | None:
+    def open_day(self, time: int, state: ControlState) -> DayRecord | None:
         """Return the record for a result of `convert_time`, or None if the clock has jumped.
 
         A jump goes backwards, or further than the log is long. The call for the following hour confirms it.
         """
         latest = self._records[-1] if self._records else None
         is_jump = latest and not 0 <= time - latest.latest_time <= LOG_DAY_COUNT * HOUR_COUNT
-        if is_jump and time - 1 != self._unconfirmed_time:
-            self._unconfirmed_time = time
+        if is_jump and time - 1 != state.unconfirmed_time:
+            state.unconfirmed_time = time
             return None
-        self._unconfirmed_time = None
+        state.unconfirmed_time = None
         if latest and not is_jump and latest.ordinal == time // HOUR_COUNT:
             return latest
         if self._has_recorded:
@@ -91,9 +85,11 @@ class DayLog:
         is_adjacent = hour > 0 or record.ordinal == today.ordinal - 1
         return record if is_adjacent and math.isfinite(record.setpoints[hour - 1]) else None
 
-    def get_previous_heating_setpoint(self, hour: int) -> float:
-        record = self._find_previous_hour(hour)
-        return float(record.heating_setpoints[hour - 1]) if record else math.nan
+    def read_control_state(self) -> ControlState | None:
+        return self._read_document("control-state", ControlState.from_document)
+
+    def save_control_state(self, state: ControlState) -> None:
+        self._write_document("control-state", state.to_document())
 
     def save_day(self, record: DayRecord) -> None:
         self._write_document(_get_file_name(record.sequence), record.to_document())
@@ -114,9 +110,7 @@ class DayLog:
 
     def _decode_day(self, document: Document) -> DayRecord:
         record = DayRecord.from_document(document)
-        if self._nameplate.heating_capacity is None:  # the log may be from a job with heating, or without
-            record.is_heating = None
-        record.select_mode(self._nameplate)
+        record.select_mode(self._nameplate, record.is_heating)
         return record
 
     def _read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:

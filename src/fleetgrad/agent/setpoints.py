@@ -5,14 +5,13 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from fleetgrad.agent.thermostat import OVERRIDE_RANGE, Origin
+from fleetgrad.agent.thermostat import Origin
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import Days
 from fleetgrad.estimation.building_model.home_problem import limit_recovery
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import (
-    COMFORT_HALF_WIDTH,
     MIN_DEADBAND,
     SETPOINT_RANGE,
     compute_setpoints,
@@ -57,8 +56,6 @@ class SetpointRules:
             )
         self._min_setpoint, self._max_setpoint = float(min_setpoint), float(max_setpoint)
         self._own_setpoints = own_setpoints
-        self._previous: Setpoints | None = None
-        self._override, self._is_heating_override = math.nan, False
 
     def get_action_range(self, is_heating: bool) -> tuple[float, float]:
         """Return the lowest and the highest action whose setpoints are within the comfort limits."""
@@ -89,10 +86,6 @@ class SetpointRules:
         """Return `setpoints` with a heating setpoint that does not start a home's resistance heater."""
         if not self._nameplate.is_home:
             return setpoints
-        if previous_setpoint < OVERRIDE_RANGE[0]:  # the switch excluded heating in the hour before
-            previous_setpoint = indoor_temperature
-        if math.isnan(previous_setpoint):
-            previous_setpoint = self._preferred - COMFORT_HALF_WIDTH * (setpoints.origin != "fallback")
         values = np.array([[setpoints.heating], [previous_setpoint], [indoor_temperature]])
         return setpoints._replace(
             heating=max(limit_recovery(self._nameplate, *values).item(), self._min_setpoint)
@@ -110,35 +103,32 @@ class SetpointRules:
         offsets = np.where(days.load_signs < 0, self._preferred - heating, cooling - self._preferred)
         return np.full(days.prices.shape, offsets / SETPOINT_RANGE)
 
-    def convert_override(self, temperature: float, is_heating: bool, switch: Switch) -> Setpoints:
-        """An override sets one mode's setpoint. In `auto`, it keeps the mode in which it began."""
-        is_continued = (
-            self._previous and self._previous.origin == "occupant" and temperature == self._override
-        )
-        if switch != "auto" or not is_continued:
-            self._override, self._is_heating_override = temperature, is_heating
-        cooling, heating, _ = self.get_own_setpoints(self._is_heating_override)
+    def convert_override(self, temperature: float, is_heating: bool) -> Setpoints:
+        """An override sets one mode's setpoint."""
+        cooling, heating, _ = self.get_own_setpoints(is_heating)
         if heating is None:
             return Setpoints(temperature, None, "occupant")
-        if self._is_heating_override:
+        if is_heating:
             return Setpoints(max(cooling, temperature + 2 * MIN_DEADBAND), temperature, "occupant")
         return Setpoints(temperature, min(heating, temperature - 2 * MIN_DEADBAND), "occupant")
 
-    def apply_interlock(self, setpoints: Setpoints, is_heating: bool, indoor_temperature: float) -> Setpoints:
+    def apply_interlock(
+        self, setpoints: Setpoints, is_heating: bool, indoor_temperature: float, previous: tuple[float, float]
+    ) -> Setpoints:
         """Return the setpoints to apply next, such that the change does not start the opposite equipment.
 
         After pre-cooling, for example, the heating setpoint rises only as fast as the building warms.
+        `previous` is (cooling, heating). The comfort limits replace a NaN in it.
         """
         cooling, heating, origin = setpoints
-        if heating is not None:
-            limits = Setpoints(self._max_setpoint, self._min_setpoint, origin)
-            previous = self._previous or (limits if origin == "occupant" else setpoints)
-            assert previous.heating is not None
-            if self._is_heating_override if origin == "occupant" else is_heating:
-                cooling = max(cooling, float(np.fmin(previous.cooling, indoor_temperature + MIN_DEADBAND)))
-            else:
-                heating = min(heating, float(np.fmax(previous.heating, indoor_temperature - MIN_DEADBAND)))
-            if origin != "occupant":
-                cooling, heating = min(cooling, self._max_setpoint), max(heating, self._min_setpoint)
-        self._previous = Setpoints(cooling, heating, origin)
-        return self._previous
+        if heating is None:
+            return setpoints
+        if is_heating:
+            start = self._max_setpoint if math.isnan(previous[0]) else previous[0]
+            cooling = max(cooling, float(np.fmin(start, indoor_temperature + MIN_DEADBAND)))
+        else:
+            start = self._min_setpoint if math.isnan(previous[1]) else previous[1]
+            heating = min(heating, float(np.fmax(start, indoor_temperature - MIN_DEADBAND)))
+        if origin != "occupant":
+            cooling, heating = min(cooling, self._max_setpoint), max(heating, self._min_setpoint)
+        return Setpoints(cooling, heating, origin)

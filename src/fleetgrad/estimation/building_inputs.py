@@ -120,12 +120,15 @@ def convert_plan(plan: DayPlan | None) -> dict[str, FloatArray]:
     return arrays
 
 
-def convert_time(plan: DayPlan | None, hour: object) -> int | None:
-    """Return 24 * the ordinal of `plan.date` + `hour`, or None if either is invalid.
+def convert_hour(hour: object) -> int | None:
+    """Return None if `hour` is invalid. Hour 24 is the last one of a 25-hour day, and counts as hour 23."""
+    value = convert_number(hour, 0, HOUR_COUNT)
+    return min(int(value), HOUR_COUNT - 1) if value.is_integer() else None
 
-    Hour 24 is the last one of a 25-hour day, and counts as hour 23.
-    """
-    date, hour_value = getattr(plan, "date", None), convert_number(hour, 0, HOUR_COUNT)
-    if not isinstance(date, datetime.date) or not hour_value.is_integer():
+
+def convert_time(plan: DayPlan | None, hour: object) -> int | None:
+    """Return 24 * the ordinal of `plan.date` + `hour`, or None if either is invalid."""
+    date, clock_hour = getattr(plan, "date", None), convert_hour(hour)
+    if not isinstance(date, datetime.date) or clock_hour is None:
         return None
-    return HOUR_COUNT * date.toordinal() + min(int(hour_value), HOUR_COUNT - 1)
+    return HOUR_COUNT * date.toordinal() + clock_hour

@@ -20,10 +20,18 @@ DISABLED_SETPOINT = 100.0
 """In °C. The log has this cooling setpoint, or its negative for heating, while the switch excludes it."""
 _MAX_FILLED_HOUR_COUNT = 3
 _TYPICAL_OVERRIDE_RATE = 0.1  # per day
+_TYPICAL_IRRADIANCE = 0.16  # kW/m², as a mean over 24 hours
 
 
-def _create_missing_hours() -> FloatArray:
+def create_missing_hours() -> FloatArray:
     return np.full(HOUR_COUNT, np.nan)
+
+
+def is_heating_weather(
+    nameplate: Nameplate, temperature: float, irradiance: float = _TYPICAL_IRRADIANCE
+) -> bool:
+    """Return whether a day with this mean outdoor `temperature` and `irradiance` is a heating day."""
+    return bool(select_heating_days(nameplate, Weather(np.array([[temperature]]), np.array([[irradiance]]))))
 
 
 @dataclass
@@ -38,24 +46,26 @@ class DayRecord:
     fault: int | None = None
     """A `DeviceFault`, once the day has been judged. The measurements of a faulty day are never used."""
     is_heating: bool | None = None
-    """Decided by the day's first plan, so that a new forecast cannot reverse it. None without heating."""
+    """The mode: that of the switch, or else `is_heating_forecast`. None without heating."""
+    is_heating_forecast: bool | None = None
+    """Decided by the day's first complete forecast, so that a new one cannot reverse it."""
     # The arrays of the latest `DayPlan`.
-    outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
-    irradiance: FloatArray = field(default_factory=_create_missing_hours)
-    prices: FloatArray = field(default_factory=_create_missing_hours)
-    is_event: FloatArray = field(default_factory=_create_missing_hours)
-    is_occupied: FloatArray = field(default_factory=_create_missing_hours)
+    outdoor_temperatures: FloatArray = field(default_factory=create_missing_hours)
+    irradiance: FloatArray = field(default_factory=create_missing_hours)
+    prices: FloatArray = field(default_factory=create_missing_hours)
+    is_event: FloatArray = field(default_factory=create_missing_hours)
+    is_occupied: FloatArray = field(default_factory=create_missing_hours)
     # Known at the start of the hour.
-    start_temperatures: FloatArray = field(default_factory=_create_missing_hours)
-    measured_outdoor_temperatures: FloatArray = field(default_factory=_create_missing_hours)
-    setpoints: FloatArray = field(default_factory=_create_missing_hours)
-    heating_setpoints: FloatArray = field(default_factory=_create_missing_hours)
-    is_policy: FloatArray = field(default_factory=_create_missing_hours)  # NaN if the occupant decided
+    start_temperatures: FloatArray = field(default_factory=create_missing_hours)
+    measured_outdoor_temperatures: FloatArray = field(default_factory=create_missing_hours)
+    setpoints: FloatArray = field(default_factory=create_missing_hours)
+    heating_setpoints: FloatArray = field(default_factory=create_missing_hours)
+    is_policy: FloatArray = field(default_factory=create_missing_hours)  # NaN if the occupant decided
     # Known at its end.
-    end_temperatures: FloatArray = field(default_factory=_create_missing_hours)
-    load_ratios: FloatArray = field(default_factory=_create_missing_hours)
-    power: FloatArray = field(default_factory=_create_missing_hours)
-    second_stage: FloatArray = field(default_factory=_create_missing_hours)
+    end_temperatures: FloatArray = field(default_factory=create_missing_hours)
+    load_ratios: FloatArray = field(default_factory=create_missing_hours)
+    power: FloatArray = field(default_factory=create_missing_hours)
+    second_stage: FloatArray = field(default_factory=create_missing_hours)
 
     def to_document(self) -> dict[str, Any]:
         return {item.name: np.asarray(getattr(self, item.name)).tolist() for item in fields(self)}
@@ -70,6 +80,7 @@ class DayRecord:
             int(document["announcement_hour"]),
             None if fault is None else DeviceFault(fault),
             None if is_heating is None else bool(is_heating),
+            None if document.get("is_heating_forecast") is None else bool(document["is_heating_forecast"]),
         )
         for name, values in vars(record).items():
             if isinstance(values, np.ndarray) and name in document:
@@ -108,10 +119,15 @@ class DayRecord:
         self.load_ratios[hour] = readings.load_ratio - (heating / nameplate.reference_capacity).item()
         self.end_temperatures[hour], self.power[hour] = readings.indoor_temperature, readings.power
 
-    def select_mode(self, nameplate: Nameplate) -> None:
-        if self.is_heating is None and self.has_plan:
-            is_heating = select_heating_days(nameplate, create_days([self]).forecast)
-            self.is_heating = None if is_heating is None else bool(is_heating[0])
+    def select_mode(self, nameplate: Nameplate, is_heating: bool | None) -> None:
+        """Set the mode to `is_heating`, or to the forecast's if that is None."""
+        if nameplate.heating_capacity is None:  # a stored day may be from a job with heating
+            self.is_heating = self.is_heating_forecast = None
+            return
+        means = self.outdoor_temperatures.mean(), self.irradiance.mean()
+        if self.is_heating_forecast is None and np.isfinite(means).all():
+            self.is_heating_forecast = is_heating_weather(nameplate, *means)
+        self.is_heating = self.is_heating_forecast if is_heating is None else is_heating
 
     def compute_past_actions(self, nameplate: Nameplate, hour: int) -> FloatArray:
         """Return the actions that give the setpoints before `hour`, and else NaN, with shape (24, 1)."""

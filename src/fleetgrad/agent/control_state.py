@@ -1,0 +1,227 @@
+"""What a controller's mode, override, interlock and recovery limit need from its earlier calls.
+
+The controller saves it after every call, so a restart changes none of them.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from fleetgrad.agent.setpoints import Setpoints, Switch
+from fleetgrad.agent.store import Document
+from fleetgrad.arrays import FloatArray
+from fleetgrad.estimation.building_inputs import Readings, convert_number
+from fleetgrad.estimation.building_model.days import HOUR_COUNT
+from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.day_records import (
+    DISABLED_SETPOINT,
+    DayRecord,
+    create_missing_hours,
+    is_heating_weather,
+)
+from fleetgrad.estimation.own_building import LOG_DAY_COUNT
+
+_MAX_OUTDOOR_CHANGE = 8.0
+"""In K. Without a valid date, a larger change is the only sign that the device was off for months."""
+_MIN_MEASURED_HOUR_COUNT = 18
+_BALANCE_TEMPERATURE = 15.0
+"""In °C. A building heats below this mean of fewer measured hours, which may all be at night."""
+_SETPOINT_RANGE = (-50.0, 90.0)  # excludes DISABLED_SETPOINT
+
+
+class Override(NamedTuple):
+    temperature: float
+    is_heating: bool
+    """Its mode while the switch selects none."""
+    is_from_switch: bool = False
+    is_interrupted: bool = False
+    """Whether it may have ended, so that only the same temperature continues it."""
+
+
+class CallResult(NamedTuple):
+    """The setpoints that a call returned, which are NaN if unknown, and the override that was held."""
+
+    cooling: float = math.nan
+    heating: float = math.nan
+    can_heat: bool = True
+    override: Override | None = None
+
+    def to_document(self) -> Document:
+        return self._asdict()
+
+    @classmethod
+    def from_document(cls, document: Document) -> Self:
+        cooling, heating = (convert_number(document[name], *_SETPOINT_RANGE) for name in cls._fields[:2])
+        override = None
+        if document["override"] is not None:
+            temperature, *flags = document["override"]
+            override = Override(float(temperature), *map(bool, flags))
+        return cls(cooling, heating, bool(document["can_heat"]), override)
+
+    def interrupt_override(self) -> Self:
+        return self._replace(override=self.override and self.override._replace(is_interrupted=True))
+
+
+def _get_setpoints(day: DayRecord, hour: int) -> FloatArray:
+    return np.array([day.setpoints[hour], day.heating_setpoints[hour]])
+
+
+def _infer_override(hours: Sequence[tuple[DayRecord, int]], temperature: float) -> Override | None:
+    """Return the override of the last of the logged `hours`. `temperature` is the one that is held now."""
+    last_setpoints, is_heating = _get_setpoints(*hours[-1]), None
+    for day, hour in reversed(hours):
+        if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
+            break
+        is_heating = bool(day.is_heating)
+    if is_heating is None or (np.abs(last_setpoints) == DISABLED_SETPOINT).all():
+        return None
+    if temperature in last_setpoints:
+        is_heating = bool(temperature == last_setpoints[1])
+    return Override(temperature, is_heating)
+
+
+@dataclass
+class ControlState:
+    time: int | None = None
+    """Of the last call, as a result of `convert_time`. It is estimated while the date is invalid."""
+    hour: int = 0
+    unconfirmed_time: int | None = None
+    """The time to which the clock has jumped. A call for the following hour confirms it."""
+    last_call: CallResult = field(default_factory=CallResult)
+    previous_hour: CallResult = field(default_factory=CallResult)
+    """The last call before the current hour."""
+    is_heating: bool | None = None
+    """The mode that the weather selects, whatever the switch's position."""
+    forecast_hour_count: int = 0
+    """The number of hours, from the current one, for which the last forecast still decides `is_heating`."""
+    outdoor_temperatures: FloatArray = field(default_factory=create_missing_hours)
+    """The last day's measurement or forecast for each hour of the clock."""
+
+    def to_document(self) -> Document:
+        return vars(self) | {
+            "last_call": self.last_call.to_document(),
+            "previous_hour": self.previous_hour.to_document(),
+            "outdoor_temperatures": self.outdoor_temperatures.tolist(),
+        }
+
+    @classmethod
+    def from_document(cls, document: Document) -> Self:
+        return cls(
+            None if document["time"] is None else int(document["time"]),
+            int(document["hour"]) % HOUR_COUNT,
+            None if document["unconfirmed_time"] is None else int(document["unconfirmed_time"]),
+            CallResult.from_document(document["last_call"]),
+            CallResult.from_document(document["previous_hour"]),
+            None if document["is_heating"] is None else bool(document["is_heating"]),
+            int(document["forecast_hour_count"]),
+            np.array(document["outdoor_temperatures"], np.float64).reshape(HOUR_COUNT),
+        )
+
+    @classmethod
+    def from_log(cls, records: Sequence[DayRecord], override: float) -> Self:
+        """Infer the state if its file is damaged or, up to release 0.6.0, absent."""
+        hours = [(day, int(hour)) for day in records for hour in np.flatnonzero(np.isfinite(day.setpoints))]
+        if not hours:
+            return cls()
+        day, hour = hours[-1]
+        cooling, heating = (convert_number(value, *_SETPOINT_RANGE) for value in _get_setpoints(day, hour))
+        can_heat = bool(day.heating_setpoints[hour] != -DISABLED_SETPOINT)
+        last_call = CallResult(cooling, heating, can_heat, _infer_override(hours, override))
+        state = cls(day.latest_time, hour, last_call=last_call)
+        state.outdoor_temperatures[:] = day.measured_outdoor_temperatures
+        if day.is_heating_forecast is not None:
+            state._record_forecast(day, day.is_heating_forecast)
+        return state
+
+    def advance_clock(
+        self, time: int | None, is_confirmed: bool, hour: int | None, outdoor_temperature: float
+    ) -> None:
+        """Without a confirmed `time`, `hour` measures time. Without either, each call is an hour."""
+        hour = (self.hour + 1) % HOUR_COUNT if hour is None else hour
+        elapsed_hour_count = -1 if time is None or self.time is None else time - self.time
+        is_outdated = elapsed_hour_count > LOG_DAY_COUNT * HOUR_COUNT
+        if not is_confirmed or elapsed_hour_count < 0:
+            elapsed_hour_count = (hour - self.hour) % HOUR_COUNT
+            change = np.fmin(*np.abs(self.outdoor_temperatures[[self.hour, hour]] - outdoor_temperature))
+            is_outdated = is_outdated if math.isnan(change) else change > _MAX_OUTDOOR_CHANGE
+        if is_confirmed:
+            self.time = time
+        elif self.time is not None:
+            self.time += elapsed_hour_count
+        self.hour = hour
+        if is_outdated:
+            self.is_heating, self.last_call = None, self.last_call.interrupt_override()
+            self.forecast_hour_count, elapsed_hour_count = 0, HOUR_COUNT
+        if elapsed_hour_count:
+            self.previous_hour = self.last_call
+        self.forecast_hour_count = max(self.forecast_hour_count - elapsed_hour_count, 0)
+        self.outdoor_temperatures[hour - np.arange(min(elapsed_hour_count, HOUR_COUNT))] = math.nan
+        if math.isnan(self.outdoor_temperatures[hour]):
+            self.outdoor_temperatures[hour] = outdoor_temperature
+
+    def _record_forecast(self, day: DayRecord, is_heating: bool) -> None:
+        self.is_heating, self.forecast_hour_count = is_heating, 1 + HOUR_COUNT
+        measured = self.outdoor_temperatures[self.hour]
+        self.outdoor_temperatures[:] = day.outdoor_temperatures
+        if not math.isnan(measured):
+            self.outdoor_temperatures[self.hour] = measured
+
+    def select_mode(self, nameplate: Nameplate, day: DayRecord | None, readings: Readings) -> bool:
+        """Return whether the weather calls for heating. `day` has the current forecast, if there is one."""
+        measured = self.outdoor_temperatures[np.isfinite(self.outdoor_temperatures)]
+        heating_ratio = readings.heating_ratio + readings.backup_ratio + readings.furnace_ratio
+        if day and day.is_heating_forecast is not None:
+            self._record_forecast(day, day.is_heating_forecast)
+        elif day and np.isfinite(day.outdoor_temperatures).all():
+            self._record_forecast(day, is_heating_weather(nameplate, day.outdoor_temperatures.mean()))
+        elif self.forecast_hour_count:
+            pass
+        elif len(measured) >= _MIN_MEASURED_HOUR_COUNT:
+            self.is_heating = is_heating_weather(nameplate, measured.mean())
+        elif len(measured):
+            self.is_heating = bool(measured.mean() < _BALANCE_TEMPERATURE)
+        elif heating_ratio + readings.load_ratio > 0:
+            self.is_heating = heating_ratio > readings.load_ratio
+        elif self.is_heating is None and not math.isnan(readings.indoor_temperature):
+            self.is_heating = readings.indoor_temperature < nameplate.preferred_temperature.item()
+        return bool(self.is_heating)
+
+    def hold_override(self, temperature: float, is_heating: bool, switch: Switch) -> bool:
+        """Return whether the override sets the heating setpoint. `is_heating` is the current mode."""
+        is_from_switch, held = switch in ("heat", "cool"), self.last_call.override
+        if held and held.is_from_switch:  # a position that the switch only passed through has no effect
+            held = self.previous_hour.override
+        if not held or (temperature != held.temperature and (is_from_switch or held.is_interrupted)):
+            held = Override(temperature, is_heating, is_from_switch)
+        held = held._replace(temperature=temperature, is_interrupted=False)
+        self.last_call = self.last_call._replace(override=held)
+        return is_heating if is_from_switch else held.is_heating
+
+    def end_override(self, is_certain: bool) -> None:
+        """Unless `is_certain`, the panel's reading is missing, so the next call may continue it."""
+        if is_certain or not self.last_call.override or self.last_call.override.is_interrupted:
+            self.last_call = self.last_call._replace(override=None)
+            self.previous_hour = self.previous_hour._replace(override=None)
+        self.last_call = self.last_call.interrupt_override()
+        self.previous_hour = self.previous_hour.interrupt_override()
+
+    def get_previous_setpoints(self) -> tuple[float, float]:
+        """Return the widest (cooling, heating) of the last call and the previous hour, or NaN."""
+        last, previous = self.last_call, self.previous_hour
+        return float(np.fmax(last.cooling, previous.cooling)), float(np.fmin(last.heating, previous.heating))
+
+    def get_recovery_start(self, indoor_temperature: float) -> float:
+        """Return the temperature from which the heating setpoint rises in this hour."""
+        was_applied = self.previous_hour.can_heat and not math.isnan(self.previous_hour.heating)
+        if was_applied or math.isnan(indoor_temperature):
+            return self.get_previous_setpoints()[1]
+        return indoor_temperature
+
+    def record_setpoints(self, setpoints: Setpoints, can_heat: bool) -> None:
+        heating = math.nan if setpoints.heating is None else setpoints.heating
+        self.last_call = CallResult(
+            float(setpoints.cooling), float(heating), can_heat, self.last_call.override
+        )

@@ -1,0 +1,228 @@
+"""No restart or missing input changes the mode, an override, the interlock or the recovery limit."""
+
+import math
+import random
+
+import numpy as np
+import pytest
+
+from fleetgrad.agent import building
+from fleetgrad.agent.building import BuildingController, Readings
+from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.store import FileStore
+from fleetgrad.estimation.diagnosis import fit_and_diagnose
+from fleetgrad.policy.coefficients import Coefficients
+from fleetgrad.protocol.messages import DeviceFault
+from tests.agent.test_controller_inputs import HOURS, create_controller, create_plan
+from tests.agent.test_home_controller import BASIS
+
+POLICY = Policy(1, Coefficients(BASIS.spec.block_size))
+MISSING_VALUES = np.full(24, np.nan)
+DAILY_CYCLE = np.sin((HOURS - 9) * np.pi / 12)
+SUMMER_TEMPERATURES = 22 + 9 * DAILY_CYCLE
+
+
+def fix_policy_actions(monkeypatch, actions):
+    monkeypatch.setattr(
+        BuildingController, "_check_version", lambda *_: building._CheckResult(POLICY, actions)
+    )
+
+
+def generate_calls(seed, call_count):
+    """Yield whether it is winter, and the arguments of `choose_setpoint`."""
+    generator = random.Random(seed)
+    time, is_winter, override, switch = 0, seed % 2 == 0, None, "auto"
+    for _ in range(call_count):
+        step = generator.choices([0, 1, 3, 20, 24 * 180], [20, 60, 10, 8, 2])[0]
+        if (time + step) // 24 > time // 24 and generator.random() < 0.4:
+            is_winter = not is_winter
+        time += step
+        if generator.random() < 0.2:
+            override = generator.choice([None, None, None, 12, 21, 26.5, 27])
+        if generator.random() < 0.2:
+            switch = generator.choice(["auto", "auto", "auto", "heat", "cool", "off"])
+        outdoor = -5 if is_winter else 32
+        plan = create_plan(outdoor, time // 24)
+        plans = [plan, plan._replace(prices=MISSING_VALUES), plan._replace(outdoor_temperatures=[]), None]
+        temperatures = [
+            math.nan if generator.random() < 0.07 else value for value in (generator.uniform(17, 30), outdoor)
+        ]
+        arguments = (
+            POLICY if generator.random() < 0.8 else None,
+            generator.choices(plans, [70, 10, 10, 10])[0],
+            time % 24,
+            Readings(*temperatures, 0),
+            255 if override and generator.random() < 0.05 else override,
+            switch,
+        )
+        yield is_winter, arguments
+
+
+@pytest.mark.parametrize(
+    ("seed", "is_fitted"),
+    [*((seed, False) for seed in range(6)), pytest.param(6, True, marks=pytest.mark.slow)],
+)
+def test_restarts_change_no_setpoint_and_every_rule_holds(tmp_path, monkeypatch, seed, is_fitted):
+    fix_policy_actions(monkeypatch, np.random.default_rng(seed).uniform(-1, 1, 24))
+    if not is_fitted:
+        monkeypatch.setattr(
+            building, "fit_and_diagnose", lambda nameplate, _: fit_and_diagnose(nameplate, [])
+        )
+        monkeypatch.setattr(building, "is_underperforming", lambda *_: False)
+    controller = create_controller(tmp_path / "continuous", BASIS)
+    previous = held_override = None
+    is_new_override = True
+    for is_winter, arguments in generate_calls(seed, 120):
+        policy, plan, _, (indoor, *_), override, switch = arguments
+        setpoints = controller.choose_setpoint(*arguments)
+        assert create_controller(tmp_path / "restarted", BASIS).choose_setpoint(*arguments) == setpoints
+
+        has_forecast = plan is not None and len(plan.outdoor_temperatures) > 0
+        is_heating = {"heat": True, "cool": False}.get(switch, is_winter if has_forecast else None)
+        if setpoints.origin == "occupant":
+            actual = override, setpoints.index(override) == 1
+            if switch in ("heat", "cool") or (is_new_override and has_forecast):
+                assert actual == (override, is_heating)
+            elif held_override and held_override[0] == override:
+                assert actual == held_override
+            held_override = None if switch in ("heat", "cool") else actual
+            is_heating, is_new_override = actual[1], False
+        elif override is None:
+            held_override, is_new_override = None, True
+        if previous and not math.isnan(indoor):
+            if is_heating:
+                assert setpoints.cooling >= min(previous.cooling, indoor, 29)
+            elif is_heating is not None:
+                assert setpoints.heating <= max(previous.heating, indoor, 20)
+        if previous and policy and setpoints.origin != "occupant" and switch != "off":
+            assert setpoints.heating <= np.nanmax([indoor + 0.66, previous.heating + 0.3, 20]) + 1e-9
+        previous = setpoints
+
+
+def choose_setpoints(controller, outdoor, time, override=None, switch="auto", indoor=24):
+    plan, readings = create_plan(outdoor, time // 24), Readings(indoor, outdoor, 0)
+    return controller.choose_setpoint(None, plan, time % 24, readings, override, switch)[:2]
+
+
+def convert_to_release_0_6_0(directory):
+    store = FileStore(directory)
+    store.write("control-state", {})
+    for path in directory.glob("day-*"):
+        document = store.read(path.name)
+        document.pop("is_heating_forecast", None)
+        store.write(path.name, document)
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+@pytest.mark.parametrize(
+    ("outdoors", "overrides", "indoor", "expected"),
+    [
+        ((32, -5), (27, 27), 24, (27, 22)),
+        ((32, -5), (27, 26.5), 24, (26.5, 22)),
+        ((-5, 32), (12, 12), 24, (26, 12)),
+        ((32, 32), (21, None), 21, (24, 20)),
+    ],
+)
+def test_override_and_interlock_outlast_a_restart(
+    tmp_path, is_upgrade, outdoors, overrides, indoor, expected
+):
+    controller = create_controller(tmp_path)
+    for time, outdoor in enumerate(outdoors, 23):
+        choose_setpoints(controller, outdoor, time, overrides[0], indoor=indoor)
+    if is_upgrade:
+        convert_to_release_0_6_0(tmp_path)
+    assert (
+        choose_setpoints(create_controller(tmp_path), outdoors[1], 25, overrides[1], indoor=indoor)
+        == expected
+    )
+
+
+def test_call_after_a_restart_confirms_a_clock_jump(tmp_path):
+    for time, expected_fault in (
+        (0, DeviceFault.NONE),
+        (4800, DeviceFault.INVALID_CLOCK),
+        (4801, DeviceFault.NONE),
+    ):
+        controller = create_controller(tmp_path)
+        choose_setpoints(controller, 32, time)
+        assert controller.fault == expected_fault
+
+
+@pytest.mark.parametrize("override_hour", [0, 1, 2, 9])
+@pytest.mark.parametrize(("outdoor", "switch"), [(32, "heat"), (-5, "cool")])
+def test_position_that_the_switch_passes_through_has_no_effect(tmp_path, outdoor, switch, override_hour):
+    controller, reference = (
+        create_controller(tmp_path / "switched"),
+        create_controller(tmp_path / "reference"),
+    )
+    for hour in range(4):
+        arguments = outdoor, hour, 27 if hour >= override_hour else None
+        choose_setpoints(controller, *arguments, switch)
+        assert choose_setpoints(controller, *arguments) == choose_setpoints(reference, *arguments)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected"),
+    [
+        ([26.5], (26.5, 22)),
+        ([255, 255, 26.5], (26.5, 22)),
+        ([math.nan, 27], (27, 22)),
+        ([math.nan, 25], (27, 25)),
+        ([math.nan, math.nan, 27], (29, 27)),
+        ([None, 27], (29, 27)),
+    ],
+)
+def test_override_keeps_its_mode_until_it_ends(tmp_path, overrides, expected):
+    controller = create_controller(tmp_path)
+    choose_setpoints(controller, 32, 23, 27)
+    results = [choose_setpoints(controller, -5, time, value) for time, value in enumerate(overrides, 24)]
+    assert results[-1] == expected
+
+
+@pytest.mark.parametrize("old_override", [None, 23])
+@pytest.mark.parametrize(("logged_outdoor", "outdoor", "name"), [(27, -4, "heating"), (-4, 25, "cooling")])
+def test_missing_plan_does_not_keep_an_old_season(tmp_path, logged_outdoor, outdoor, name, old_override):
+    choose_setpoints(create_controller(tmp_path), logged_outdoor, 23, old_override)
+    setpoints = create_controller(tmp_path).choose_setpoint(None, None, 0, Readings(24, outdoor, 0), 25)
+    assert getattr(setpoints, name) == 25
+
+
+@pytest.mark.parametrize("get_hour", [lambda time: time % 24, lambda _: None, lambda _: 0])
+def test_mode_follows_a_gradual_change_of_season_without_a_plan(tmp_path, get_hour):
+    controller = create_controller(tmp_path)
+    choose_setpoints(controller, 10, 0)
+    results = [
+        controller.choose_setpoint(None, None, get_hour(time), Readings(24, 10 + time / 4, 0))[:2]
+        for time in range(1, 72)
+    ]
+    assert set(results[:24]) == {(26, 24)} and set(results[-12:]) == {(24, 22)}
+
+
+@pytest.mark.parametrize("name", ["prices", "irradiance", "outdoor_temperatures", "date", "plan"])
+def test_missing_input_starts_no_heating_on_summer_nights(tmp_path, name):
+    controller = create_controller(tmp_path)
+    for time in range(23, 80):
+        plan = create_plan(SUMMER_TEMPERATURES, time // 24)._replace(irradiance=np.full(24, 0.16))
+        if time >= 24:
+            plan = None if name == "plan" else plan._replace(**{name: None})
+        readings = Readings(24, SUMMER_TEMPERATURES[time % 24], 0)
+        assert controller.choose_setpoint(None, plan, time % 24, readings)[:2] == (24, 22)
+
+
+def test_mode_follows_the_building_without_a_forecast_or_an_outdoor_sensor(tmp_path):
+    controller = create_controller(tmp_path)
+    for hour, (indoor, load_ratio, expected) in enumerate(
+        [(21, 0, 24), (25, 0, 24), (26, 0.3, 22), (23, 0, 22)]
+    ):
+        assert (
+            controller.choose_setpoint(None, None, hour, Readings(indoor, math.nan, load_ratio)).heating
+            == expected
+        )
+
+
+@pytest.mark.parametrize(("plan", "hour"), [(create_plan(-5), 2), (None, 1)])
+def test_recovery_limit_holds_after_a_missed_hour_and_without_a_date(tmp_path, monkeypatch, plan, hour):
+    fix_policy_actions(monkeypatch, np.where(HOURS == 0, 0.8, 0))
+    controller, readings = create_controller(tmp_path, BASIS), Readings(20, -5, 0)
+    assert controller.choose_setpoint(POLICY, create_plan(-5), 0, readings).heating == 20
+    assert controller.choose_setpoint(POLICY, plan, hour, readings).heating == pytest.approx(20.66)
