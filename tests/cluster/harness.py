@@ -3,16 +3,20 @@
 import asyncio
 import contextlib
 import os
+import re
 import shutil
 import threading
 import time
 
+from fleetgrad.config.replica import load_replica_config
 from fleetgrad.coordinator.entries import OperatorPause, decode_entry, hash_entry
 from fleetgrad.coordinator.state import apply_entry, create_entry
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.server.connections import create_etcd_client, create_session, open_commit_log
+from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.markers import MarkerStore
+from fleetgrad.server.tls import SERVER_KEY_FILE
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
 
@@ -31,6 +35,26 @@ def wait_until(get_result, timeout_seconds=TIMEOUT_SECONDS):
 def read_archive(config):
     with contextlib.closing(Archive(config.archive_path, read_only=True)) as archive:
         return archive.read_entries(1, archive.head_index)
+
+
+def load_config(directory, name="replica-0"):
+    return load_replica_config(directory / name / "replica.toml")
+
+
+def convert_to_earlier_release(directory):
+    """Give a cluster that has not run the files that release 0.6.0 writes."""
+    for path in directory.glob("*/replica.toml"):
+        prepare_data_directory(config := load_replica_config(path))
+        with contextlib.closing(Archive(config.archive_path)) as archive:
+            archive.connection.execute("DROP TABLE cluster_record")
+        path.write_text(re.sub(r"(cluster_id|server_key_digest) = .*\n", "", path.read_text()))
+
+
+def copy_survivor(config, directory):
+    """Make a backup of a stopped replica's archive and key."""
+    shutil.copytree(config.archive_path.parent, directory)
+    shutil.copy(config.credentials_path / SERVER_KEY_FILE, directory)
+    return directory
 
 
 class StorageCluster(LocalCluster):

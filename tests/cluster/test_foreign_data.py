@@ -1,13 +1,11 @@
 """A restored replica directory that is copied over an earlier one takes and destroys none of its data."""
 
 import contextlib
-import re
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.config.replica import ClusterLayout, load_replica_config
 from fleetgrad.coordinator.entries import OperatorPause
 from fleetgrad.coordinator.rollback import RESTORE_REASON, create_rollback
 from fleetgrad.coordinator.state import create_entry
@@ -18,30 +16,22 @@ from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.supervisor import data_directory
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.markers import Marker, MarkerStore
-from fleetgrad.server.tls import SERVER_KEY_FILE
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.cluster_id import read_cluster_id
-from tests.cluster.harness import StorageCluster, read_archive
+from tests.cluster.harness import (
+    StorageCluster,
+    convert_to_earlier_release,
+    copy_survivor,
+    load_config,
+    read_archive,
+)
 from tests.server.harness import JOB
 
 A, B, C = NAMES = [f"replica-{index}" for index in range(3)]
 
 
-def load_config(directory, name=A):
-    return load_replica_config(ClusterLayout(directory).get_replica_config_path(name))
-
-
-def convert_to_earlier_release(directory):
-    """Give a cluster that has not run the files that release 0.6.0 writes."""
-    for name in NAMES:
-        prepare_data_directory(load_config(directory, name))
-        path = directory / name / "replica.toml"
-        path.write_text(re.sub(r"(cluster_id|server_key_digest) = .*\n", "", path.read_text()))
-
-
 def restore_from_replica(config, directory):
-    backup_directory = shutil.copytree(config.archive_path.parent, directory.with_name("backup"))
-    shutil.copy(config.credentials_path / SERVER_KEY_FILE, backup_directory)
+    backup_directory = copy_survivor(config, directory.with_name("backup"))
     restore_backup(backup_directory, directory, config.replicas, allows_running_original=True)
 
 

@@ -16,6 +16,7 @@ INITIAL_ARCHIVE_NAME = "initial-archive-{cluster_id}.sqlite"
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 ReplicaName = Annotated[str, msgspec.Meta(pattern="^[a-z][a-z0-9-]{0,31}$")]
+OptionalHex128 = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{32})?$")]
 
 
 def format_url(host: str, port: int, scheme: str = "https") -> str:
@@ -56,8 +57,10 @@ class ReplicaConfig(Section, frozen=True):
     retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
     """The number of entries that stay in etcd after a majority of archives have synced them."""
     format_version: Literal[1] = 1
-    cluster_id: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{32})?$")] = ""
+    cluster_id: OptionalHex128 = ""
     """See `storage.cluster_id`. Empty if a release before 0.7.0 created or restored the cluster."""
+    server_key_digest: OptionalHex128 = ""
+    """Empty like `cluster_id`. The replica then compares its server key with those of its peers."""
 
     def __post_init__(self) -> None:
         names = [replica.name for replica in self.replicas]

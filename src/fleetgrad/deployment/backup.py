@@ -14,6 +14,7 @@ import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import hash_entry
+from fleetgrad.deployment.server_key import confirm_public_key
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
@@ -24,9 +25,10 @@ from fleetgrad.server.files import (
     try_lock_directory,
     write_file_durably,
 )
-from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE, SERVER_KEY_FILE
+from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE, SERVER_KEY_FILE, hash_server_key
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+from fleetgrad.storage.cluster_record import ClusterRecord, read_cluster_record, write_cluster_record
 
 ARCHIVE_FILE = "archive.sqlite"
 SOURCE_FILE = "source.json"
@@ -122,7 +124,7 @@ def _verify_if_due(backup_directory: Path) -> None:
 def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
     """Create a backup, or extend an existing one of the same log to the current head."""
     archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
-    public_key = client.get_server_key().public_key
+    public_key = confirm_public_key(client)
     with report_file_errors(backup_directory):
         create_directory_durably(backup_directory)
         with lock_backup(backup_directory):
@@ -130,8 +132,11 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                 if set(backup_directory.iterdir()) - {get_staging_path(key_path)}:
                     raise InputError(f"{backup_directory} is neither empty nor a backup")
                 write_file_durably(key_path, client.get_server_key(includes_private_key=True).private_key)
-            if derive_public_key(read_server_key(backup_directory)) != public_key:
-                raise InputError(f"{backup_directory} is a backup of another cluster")
+            private_key = read_server_key(backup_directory)
+            if derive_public_key(private_key) != public_key:
+                raise InputError(
+                    f"{backup_directory} is a backup of another cluster, or its {SERVER_KEY_FILE} is damaged"
+                )
             is_new = not archive_path.exists()
             if is_new:
                 _write_source(client, backup_directory)
@@ -141,6 +146,13 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
             with contextlib.closing(Archive(archive_path)) as archive:
                 previous_index = 0 if is_new else archive.head_index
                 _copy_new_entries(client, archive)
+                if record := read_cluster_record(archive):
+                    check_key_digest(private_key, record, backup_directory)
+                else:
+                    record = ClusterRecord(
+                        hash_server_key(private_key), tuple(client.replicas), _read_authority(client)
+                    )
+                    write_cluster_record(archive, record)
                 state = archive.state
             _write_source(client, backup_directory)
             _verify_if_due(backup_directory)
@@ -161,9 +173,21 @@ def read_server_key(backup_directory: Path) -> bytes:
     return private_key
 
 
+def check_key_digest(private_key: bytes, record: ClusterRecord, backup_directory: Path) -> None:
+    if hash_server_key(private_key) != record.server_key_digest:
+        raise InputError(
+            f"the server key in {backup_directory / SERVER_KEY_FILE} is damaged: the archive expects "
+            f"server_key_digest={record.server_key_digest}; copy the key from a replica's credentials "
+            "or another backup"
+        )
+
+
+def _read_authority(client: AdminClient) -> str:
+    return (client.credentials_path / REPLICA_AUTHORITY_FILE).read_text()
+
+
 def _write_source(client: AdminClient, backup_directory: Path) -> None:
-    authority_pem = (client.credentials_path / REPLICA_AUTHORITY_FILE).read_text()
-    source = BackupSource(client.replicas, authority_pem, str(client.receipts_directory))
+    source = BackupSource(client.replicas, _read_authority(client), str(client.receipts_directory))
     write_file_durably(backup_directory / SOURCE_FILE, msgspec.json.format(msgspec.json.encode(source)))
 
 

@@ -31,7 +31,11 @@ from fleetgrad.coordinator.job import Job, list_job_changes, read_job, read_job_
 from fleetgrad.coordinator.job_inputs import capture_job_update
 from fleetgrad.coordinator.rollout import INITIAL_FRACTION, create_rollout
 from fleetgrad.deployment.addresses import normalize_host, select_listen_host
-from fleetgrad.deployment.credentials import create_credentials, write_replica_credentials
+from fleetgrad.deployment.credentials import (
+    create_credentials,
+    get_credentials_path,
+    write_replica_credentials,
+)
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.server.archiver.verification import verify_archive
@@ -41,8 +45,10 @@ from fleetgrad.server.files import (
     sync_path,
     write_file_durably,
 )
+from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE, hash_server_key
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.cluster_id import read_cluster_id
+from fleetgrad.storage.cluster_record import ClusterRecord, write_cluster_record
 from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 
@@ -70,13 +76,18 @@ def create_cluster(
             server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
             create_credentials(staging, addresses, bytes(server_key))
             archive_path = Path(temporary) / "archive.sqlite"
-            _write_archive(archive_path, source)
+            authority_path = get_credentials_path(staging, addresses[0].name) / REPLICA_AUTHORITY_FILE
+            key_digest = hash_server_key(bytes(server_key))
+            _write_archive(
+                archive_path, source, ClusterRecord(key_digest, tuple(addresses), authority_path.read_text())
+            )
             _write_configs(
                 staging,
                 addresses,
                 bytes(server_key.public_key).hex(),
                 election_timeout_ms=election_timeout_ms,
                 cluster_id=read_cluster_id(archive_path),
+                server_key_digest=key_digest,
             )
             _distribute_archive(staging, addresses, archive_path)
             staging.directory.rename(directory)
@@ -192,7 +203,7 @@ def _distribute_archive(
         sync_path(path.parent)
 
 
-def _write_archive(path: Path, source: JobConfig | Path) -> None:
+def _write_archive(path: Path, source: JobConfig | Path, record: ClusterRecord) -> None:
     if isinstance(source, Path):
         verify_archive(source)
         with (
@@ -203,6 +214,7 @@ def _write_archive(path: Path, source: JobConfig | Path) -> None:
                 raise InputError(f"archive={source} has no entries")
             source_archive.connection.backup(connection)
     with contextlib.closing(Archive(path)) as archive:
+        write_cluster_record(archive, record)
         if not isinstance(source, Path):
             # A cluster on a faster clock has only simulated devices.
             rollout = create_rollout(INITIAL_FRACTION) if source.coordinator.time_scale == 1 else None

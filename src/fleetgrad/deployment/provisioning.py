@@ -13,6 +13,7 @@ from urllib.parse import quote
 
 from fleetgrad.agent.identity import Identity, read_identity, write_identity
 from fleetgrad.coordinator.rollback import RESTORE_REASON
+from fleetgrad.deployment.server_key import confirm_public_key
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE
@@ -52,9 +53,7 @@ class Provisioner:
         self._client = client
         self._output_directory = output_directory
         replicas = client.list_agent_addresses()
-        self._template = Identity(
-            "", b"", client.get_server_key().public_key, replicas, client.get_job().spec
-        )
+        self._template = Identity("", b"", confirm_public_key(client), replicas, client.get_job().spec)
 
     def get_path(self, name: str) -> Path:
         stem = quote(name, safe="")

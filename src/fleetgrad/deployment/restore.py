@@ -5,7 +5,6 @@ import shutil
 import tempfile
 import time
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -16,20 +15,20 @@ from fleetgrad.coordinator.rollback import RESTORE_REASON, create_restore
 from fleetgrad.coordinator.rollout import change_rollout, find_share
 from fleetgrad.deployment.backup import (
     ARCHIVE_FILE,
-    BackupSource,
     lock_backup,
     read_server_key,
     read_source,
     report_file_errors,
 )
 from fleetgrad.deployment.creation import create_cluster
+from fleetgrad.deployment.original_cluster import OriginalCluster
 from fleetgrad.deployment.receipt_replay import append_body, collect_receipts, replay_receipts
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably
-from fleetgrad.server.tls import HandshakeTimeoutError, verify_server_certificate
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.cluster_record import read_cluster_record
 from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 
@@ -71,26 +70,6 @@ def _check_clock(archive: Archive, unix_time: float) -> None:
         )
 
 
-def _check_source_is_stopped(source: BackupSource) -> None:
-    """Devices cannot tell two clusters with one server key apart."""
-
-    def is_running(replica: ReplicaEndpoints) -> bool:
-        try:
-            verify_server_certificate(replica.host, replica.admin_port, source.replica_authority_pem)
-        except OSError as error:
-            return isinstance(error, HandshakeTimeoutError)
-        return True
-
-    with ThreadPoolExecutor() as executor:
-        for replica, result in zip(source.replicas, executor.map(is_running, source.replicas), strict=True):
-            if result:
-                raise InputError(
-                    f"{replica.name} of the backup's cluster still runs at host={replica.host} "
-                    f"admin_port={replica.admin_port}; stop every replica, or pass --allow-running-original "
-                    "to test the backup at addresses that no device uses"
-                )
-
-
 def _check_environment_is_trusted(archive: Archive, trusted_name: str | None) -> None:
     """Before release 0.7.0, any administrator could make the replicas call code that reads the new key."""
     name = read_job(archive).config.environment.name
@@ -121,14 +100,17 @@ def restore_backup(
     """
     with report_file_errors(backup_directory):
         private_key, source = read_server_key(backup_directory), read_source(backup_directory)
-        if source is not None and not allows_running_original:
-            _check_source_is_stopped(source)
-        files = collect_receipts(source, receipts_directories, derive_public_key(private_key))
         create_directory_durably(cluster_directory.absolute().parent, 0o777)
         with tempfile.TemporaryDirectory(dir=cluster_directory.absolute().parent) as temporary_directory:
             path = Path(temporary_directory) / ARCHIVE_FILE
             _copy_archive(backup_directory, path)
             with contextlib.closing(Archive(path)) as archive:
+                original = OriginalCluster(read_cluster_record(archive), source, receipts_directories)
+                if not replaces_server_key:
+                    original.check_server_key(private_key, backup_directory)
+                if not allows_running_original:
+                    original.check_stopped(addresses)
+                files = collect_receipts(source, receipts_directories, derive_public_key(private_key))
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)

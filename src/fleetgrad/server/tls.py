@@ -5,6 +5,8 @@ admin port also trusts the administrator authority. Any certificate of the repli
 replica of this cluster, so clients verify the chain and not the host name.
 """
 
+import hashlib
+import os
 import socket
 import ssl
 from pathlib import Path
@@ -18,6 +20,8 @@ REPLICA_AUTHORITY_FILE = "replica-authority.pem"
 ADMINISTRATOR_AUTHORITY_FILE = "administrator-authority.pem"
 SERVER_KEY_FILE = "server-key.x25519"
 SERVER_KEY_BYTES = 32
+SERVER_KEY_DIGEST_VARIABLE = "FLEETGRAD_SERVER_KEY_DIGEST"
+"""The supervisor sets it for its children, since `replica.toml` may have no `server_key_digest`."""
 
 _HANDSHAKE_TIMEOUT_SECONDS = 3.0
 
@@ -68,6 +72,11 @@ def verify_server_certificate(host: str, port: int, authority_pem: str) -> None:
             raise HandshakeTimeoutError("the TLS handshake timed out") from error
 
 
+def hash_server_key(private_key: bytes) -> str:
+    """The public key would not do: it ignores five bits, on which the keys derived by hashing depend."""
+    return hashlib.blake2b(key=private_key, person=b"fleetgrad-digest", digest_size=16).hexdigest()
+
+
 def load_server_private_key(config: ReplicaConfig) -> bytes:
     """Return the X25519 private key of the agent protocol, which all replicas share."""
     path = config.credentials_path / SERVER_KEY_FILE
@@ -77,4 +86,7 @@ def load_server_private_key(config: ReplicaConfig) -> bytes:
         raise InputError(f"cannot read the server key: {error}") from error
     if len(key) != SERVER_KEY_BYTES:
         raise InputError(f"{path} has {len(key)} bytes, expected {SERVER_KEY_BYTES}")
+    expected_digest = config.server_key_digest or os.environ.get(SERVER_KEY_DIGEST_VARIABLE)
+    if expected_digest and hash_server_key(key) != expected_digest:
+        raise InputError(f"the server key in {path} is damaged: expected server_key_digest={expected_digest}")
     return key

@@ -43,6 +43,7 @@ from fleetgrad.server.supervisor.reports import (
     ReplicaState,
     fetch_replica_reports,
 )
+from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, Watchdog
@@ -76,11 +77,13 @@ class EtcdMember:
         binary: Path,
         process: ChildProcess,
         cluster_id: str,
+        key_check: ServerKeyCheck,
     ) -> None:
         self._config = config
         self._session = session
         self._binary = binary
         self._process = process
+        self._key_check = key_check
         self._etcd = EtcdClient(session, config.format_local_url(config.address.etcd_client_port))
         self._archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
         self._markers = MarkerStore(config, cluster_id)
@@ -97,7 +100,11 @@ class EtcdMember:
         self._catch_up_index = 0
         self._is_identity_adopted = False
         self.report = ReplicaReport(
-            config.name, self._markers.load_marker(), self._wal.read_position(), cluster_id=cluster_id
+            config.name,
+            self._markers.load_marker(),
+            self._wal.read_position(),
+            cluster_id=cluster_id,
+            server_key_digest=key_check.digest,
         )
 
     async def check_cluster(self) -> None:
@@ -284,6 +291,8 @@ class EtcdMember:
 
     async def _start_if_safe(self, peers: Sequence[ReplicaReport]) -> str:
         """Start etcd if that cannot lose a committed entry. Return the reason for the decision."""
+        if fault := await self._key_check.find_fault(peers):
+            return fault
         action, reason = decide_start(self.report, peers, len(self._config.replicas))
         if action is Action.WAIT:
             return find_missing_resource(self._config) or reason

@@ -78,6 +78,8 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     """Why this replica neither steps nor evaluates."""
     cluster_id: str = ""
     """Of the replica's data. Empty if that is unknown, as before release 0.7.0."""
+    server_key_digest: str = ""
+    """Empty if the replica cannot load its key, and before release 0.7.0."""
 
     @property
     def process_problem(self) -> str:

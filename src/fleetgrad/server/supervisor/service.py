@@ -28,6 +28,7 @@ from fleetgrad.server.supervisor.etcd_member import EtcdMember
 from fleetgrad.server.supervisor.log_file import get_log_path, limit_log_size
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.reports import REPORT_PATH, get_job_problem_path, read_job_problem
+from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.storage.archive_schema import check_archive_format
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 
@@ -71,7 +72,8 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
         get_job_problem_path(config).unlink(missing_ok=True)  # it describes the previous run's code
         services = Services(config, config_path.absolute(), lock_descriptor, storage_only)
         etcd_process = ChildProcess("etcd", lock_descriptor)
-        member = EtcdMember(config, session, binary, etcd_process, cluster_id)
+        key_check = ServerKeyCheck(config, session, storage_only)
+        member = EtcdMember(config, session, binary, etcd_process, cluster_id, key_check)
         if not config.cluster_id:
             await member.check_cluster()
         processes = [etcd_process, *services.processes]
