@@ -1,6 +1,7 @@
 """Power cuts, and lost, old or damaged state."""
 
 import itertools
+import os
 from dataclasses import replace
 
 import pytest
@@ -200,3 +201,19 @@ def test_file_store_refuses_a_newer_format(tmp_path, monkeypatch):
         FileStore(tmp_path).write("session", {"counter": 7})
     with pytest.raises(FleetgradError, match="has format 2"):
         FileStore(tmp_path).read("session")
+
+
+def test_failed_write_leaves_no_temporary_file(tmp_path, monkeypatch):
+    def fail_sync(descriptor):
+        raise OSError("no space")
+
+    monkeypatch.setattr(os, "fsync", fail_sync)
+    with pytest.raises(OSError, match="no space"):
+        FileStore(tmp_path).write("policy", {"version": 1})
+    assert not list(tmp_path.iterdir())
+
+
+def test_existing_temporary_file_does_not_pass_on_its_mode(tmp_path):
+    (tmp_path / ".policy.tmp").touch(0o644)
+    FileStore(tmp_path).write("policy", {"version": 1})
+    assert (tmp_path / "policy").stat().st_mode & 0o777 == 0o600

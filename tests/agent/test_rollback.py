@@ -6,13 +6,15 @@ import numpy as np
 import pytest
 
 from fleetgrad.agent.actor import Actor
+from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
 from fleetgrad.protocol.messages import RefusalReason, Reply
-from tests.agent.harness import HOUR, REPLICA_COUNT, SMALL_SPEC, Controller, World
+from tests.agent.harness import HOUR, REPLICA_COUNT, SMALL_SPEC, Controller, MemoryStore, World
 
 BASIS = BlockBasis(SMALL_SPEC)
 OBSERVATION = np.array([0.5, -1.0, 0.25], np.float32)
@@ -121,3 +123,90 @@ def test_state_of_release_0_1_0_keeps_its_policy():
     controller.store.texts["policy"] = json.dumps(document)
     controller.start_agent()
     assert controller.agent.policy.version == version
+
+
+class CheckedController(Controller):
+    """At each callback and write, asserts that no reported rollback acts, now or after a power cut."""
+
+    def __init__(self, world, *arguments, **options):
+        self.reported_version, self._arriving_version, self._rollback_versions = 0, 0, {}
+        self._snapshots, store = [], MemoryStore()
+
+        def write_document(name, document):
+            MemoryStore.write(store, name, document)
+            self._snapshots.append(dict(store.texts))
+
+        store.write = write_document
+        super().__init__(world, *arguments, store=store, **options)
+
+    def record_reply(self, name, request, reply, now):
+        if isinstance(reply, Reply) and reply.is_rolled_back:
+            self.reported_version = max(self.reported_version, self._arriving_version)
+            self._snapshots.append(dict(self.store.texts))
+        self._check_agent(self.agent)
+
+    def record_permission(self, name, may_act, now):
+        self._check_agent(self.agent)
+
+    def deliver_reply(self, addressee, datagram):
+        self._arriving_version, self._snapshots = self._rollback_versions[datagram], []
+        super().deliver_reply(addressee, datagram)
+        self._check_agent(self.agent)
+        for texts in self._snapshots if self.reported_version else []:
+            store = MemoryStore()
+            store.texts = texts
+            restarted = Agent(self.identity, 0, store=store)
+            restarted.poll(0, is_online=False)
+            self._check_agent(restarted)
+
+    def _send_replies(self, datagrams):
+        self._rollback_versions |= dict.fromkeys(datagrams, self.world.archive.find_rollback_version())
+        super()._send_replies(datagrams)
+
+    def _check_agent(self, agent):
+        if agent and agent.policy and agent.policy.may_act:
+            assert agent.policy.version >= agent.policy.min_valid_version >= self.reported_version
+
+
+@pytest.mark.parametrize("seed", [0, *[pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 4)]])
+def test_no_reported_rollback_acts_in_any_order_of_replies_or_after_any_power_cut(seed):
+    world, rng = World(SMALL_SPEC, min_window_rounds=4), np.random.default_rng(seed)
+    devices = [
+        CheckedController(world, f"device-{delay}", delay, jitter=0.9, loss=0.2, seed=seed)
+        for delay in (20, 120, 300)
+    ]
+    world.run_for(HOUR)
+    for _ in range(12):
+        world.commit_entry(create_rollback(world.archive, 1, "test"))
+        world.run_for(int(rng.choice([60, 300, 1200])))
+    world.run_for(HOUR)
+    for device in devices:
+        assert device.reported_version == world.archive.find_rollback_version()
+        assert device.agent.policy.may_act
+
+
+def test_reply_that_ends_a_stop_gives_the_rolled_back_version_no_lease():
+    world = World(SMALL_SPEC)
+    world.commit_entry(create_rollout(0.0))
+    device = CheckedController(world)
+    world.run_for(HOUR / 4)
+    world.commit_entry(create_rollback(world.archive, 1, "test"))
+    world.commit_entry(create_rollout(1.0))
+    device.start_agent()
+    world.run_until(lambda: device.agent.policy.may_act, 60)
+    assert device.reported_version
+
+
+def test_failing_listener_does_not_hide_a_rollback():
+    def fail_record(*arguments):
+        raise OSError("cannot write")
+
+    world = World(SMALL_SPEC)
+    device = Controller(world)
+    device.has_gradients = False
+    world.run_until(lambda: device.agent.policy, 60)
+    world.commit_entry(create_rollback(world.archive, 0, "test"))
+    device.record_reply = fail_record
+    with pytest.raises(OSError, match="cannot write"):
+        world.run_for(HOUR)
+    assert device.agent.policy.version >= world.archive.find_rollback_version()

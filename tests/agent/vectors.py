@@ -9,6 +9,7 @@ import numpy as np
 
 from fleetgrad.agent.identity import Identity, ReplicaAddress, convert_to_document
 from fleetgrad.agent.lease import Lease
+from fleetgrad.agent.policy_sync import PolicySync
 from fleetgrad.agent.sender import RELEASE
 from fleetgrad.estimation.advantages import compute_advantages
 from fleetgrad.estimation.estimator import compute_full_gradient
@@ -150,7 +151,13 @@ def create_full_size_vectors():
 
 
 def create_lease_vectors(request, permission, stop, refusal):
-    lease, steps = Lease(LEASE_SECONDS), []
+    """Each fetch names its target, so the optional shortcut for a rollback does not apply."""
+
+    def create_reply(version, is_rolled_back=False):
+        part = replace(permission.part, target_version=version)
+        return replace(permission, part=part, is_rolled_back=is_rolled_back)
+
+    lease, sync, steps = Lease(LEASE_SECONDS), PolicySync(SPEC), []
     for reply, send_time, arrival_time, lease_seconds in [
         (permission, 2, 3, 345_599),
         (stop, 1, 5, 0),
@@ -158,14 +165,23 @@ def create_lease_vectors(request, permission, stop, refusal):
         (permission, 7, 607, 345_000),
         (refusal, 345_000, 345_606, 1),
         (refusal, 345_000, 345_607, 0),
-        (permission, 400_000, 400_001, 345_599),
+        (permission, 390_000, 390_001, 345_599),
+        (create_reply(119, is_rolled_back=True), 390_003, 390_004, 0),
+        (create_reply(120), 390_002, 390_005, 0),
+        (create_reply(121, is_rolled_back=True), 390_006, 390_007, 0),
+        (create_reply(121), 400_000, 400_001, 345_599),
         (Refusal(RefusalReason.REVOKED, COOKIE), 400_002, 400_003, 0),
         (permission, 400_004, 400_005, 0),
     ]:
+        if isinstance(reply, Reply):
+            request = replace(request, fetch=Fetch(0, reply.part.target_version))
+            if reply.is_rolled_back:
+                sync.record_rollback(request, reply.part)
         lease.record_reply(request, reply, send_time, arrival_time)
         assert max(lease.expiry_time - arrival_time, 0) == lease_seconds
         times = {"send_time": send_time, "arrival_time": arrival_time, "lease_seconds": lease_seconds}
-        steps.append({"plaintext": encode_reply(reply), **times})
+        limit = {"min_valid_version": sync.min_valid_version} if lease_seconds else {}
+        steps.append({"plaintext": encode_reply(reply), **times, **limit})
     return {"steps": steps}
 
 

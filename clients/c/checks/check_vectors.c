@@ -233,6 +233,8 @@ static void check_lease(const char *vector) {
         CHECK(fg_decode_reply(plaintext.data, plaintext.size, &reply) == FG_OK);
         fg_update_lease(&lease, true, &reply, 1000 * (int64_t)get_unsigned(step, "send_time"), now);
         CHECK(fg_get_lease_seconds(&lease, now) == get_unsigned(step, "lease_seconds"));
+        if (fg_get_lease_seconds(&lease, now))
+            CHECK(lease.min_valid_version == get_unsigned(step, "min_valid_version"));
     }
 }
 

@@ -38,7 +38,8 @@ void init_connection(udp_connection *connection, const provisioning *device, sta
 }
 
 void cancel_requests(udp_connection *connection) {
-    connection->sent_count = 0;
+    for (size_t index = 0; index < MAX_IN_FLIGHT_COUNT; index++)
+        connection->in_flight[index].is_cancelled = true;
 }
 
 /* Returns the timeout of one poll towards `end_time`: 0 once that has passed. */
@@ -49,12 +50,6 @@ static int compute_poll_timeout(const udp_connection *connection, int64_t end_ti
                         connection->timeout_seconds, connection->last_failure);
     int64_t timeout = (end_time < connection->deadline ? end_time : connection->deadline) - now;
     return timeout < 0 ? 0 : timeout > MAX_POLL_MILLISECONDS ? MAX_POLL_MILLISECONDS : (int)timeout;
-}
-
-void sleep_milliseconds(const udp_connection *connection, int64_t milliseconds) {
-    int64_t end_time = get_monotonic_milliseconds() + milliseconds;
-    for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;)
-        poll(NULL, 0, timeout);
 }
 
 /* A failure is handled like a lost datagram. */
@@ -110,6 +105,8 @@ static void send_request(udp_connection *connection, fg_request *request) {
         exit_with_error("counter=%" PRIu32 " cannot increase", session->last_counter);
     request->counter = ++session->last_counter;
     request->highest_version_seen = session->highest_version_seen;
+    if (request->highest_version_seen < connection->downloaded_version)
+        request->highest_version_seen = connection->downloaded_version;
     request->settings = connection->store->job->accepts_status ? &connection->store->job->settings : NULL;
     request->fault = connection->fault;
     request->has_report = request->fetch.part_count && !connection->omits_report;
@@ -123,6 +120,7 @@ static void send_request(udp_connection *connection, fg_request *request) {
     sent->send_time = get_monotonic_milliseconds();
     sent->has_fetch = request->fetch.part_count;
     sent->has_report = request->has_report;
+    sent->is_cancelled = false;
     uint8_t plaintext[FG_MAX_REQUEST_SIZE], datagram[FG_MAX_DATAGRAM_SIZE];
     size_t size;
     if (fg_encode_request(&connection->device->model, request, plaintext, &size) != FG_OK ||
@@ -151,14 +149,50 @@ static const sent_request *read_reply(udp_connection *connection, int descriptor
     return NULL;
 }
 
+/* A fetch prints only one line, at its end. A submit reports a stop at once, if the device may be acting. */
+static void report_stop(udp_connection *connection) {
+    const state_store *store = connection->store;
+    bool is_rolled_back = connection->rollback_reply_count;
+    const char *line = is_rolled_back ? "{\"is_rolled_back\": true, \"may_act\": false, \"lease_seconds\": 0}"
+                                      : "{\"may_act\": false, \"lease_seconds\": 0}";
+    bool had_permission = has_marker(store, PERMISSION_MARKER);
+    bool is_new_rollback =
+        is_rolled_back && store->session->highest_version_seen && line != connection->reported_stop_line;
+    set_marker(store, PERMISSION_MARKER, false);
+    set_marker(store, RENEWAL_MARKER, false);
+    if (store->is_fetch) {
+        set_error_result(line);
+    } else if (had_permission || is_new_rollback) {
+        puts(connection->reported_stop_line = line);
+        fflush(stdout);
+    }
+}
+
+static void update_lease(udp_connection *connection, const sent_request *sent, const fg_reply *reply) {
+    fg_lease *lease = &connection->lease;
+    connection->rollback_reply_count += reply->refusal_reason == FG_SERVED && reply->is_rolled_back;
+    if (fg_update_lease(lease, sent->has_fetch, reply, sent->send_time, get_monotonic_milliseconds()))
+        report_stop(connection);
+    if (lease->is_revoked && !connection->store->revocation->is_revoked) {
+        connection->store->revocation->is_revoked = true;
+        set_marker(connection->store, REVOCATION_MARKER, true);
+        save_revocation(connection->store);
+    }
+}
+
+/* Returns the next answered request that is not cancelled, or NULL at `end_time`. */
 static const sent_request *receive_reply(udp_connection *connection, int64_t end_time, fg_reply *reply) {
     const sent_request *sent;
     for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;) {
-        if (poll(connection->sockets, 2, timeout) <= 0)
-            continue;
-        for (size_t index = 0; index < 2; index++)
+        unlock_store(connection->store);
+        int ready_count = poll(connection->sockets, 2, timeout);
+        relock_store(connection->store);
+        for (size_t index = 0; index < 2 && ready_count > 0; index++)
             if (connection->sockets[index].revents &&
                 (sent = read_reply(connection, connection->sockets[index].fd, reply))) {
+                update_lease(connection, sent, reply);
+                if (sent->is_cancelled)
+                    continue;
                 connection->reply_family = index ? AF_INET6 : AF_INET;
                 connection->is_silent = false;
                 return sent;
@@ -167,15 +201,10 @@ static const sent_request *receive_reply(udp_connection *connection, int64_t end
     return NULL;
 }
 
-static void update_lease(udp_connection *connection, const sent_request *sent, const fg_reply *reply) {
-    fg_lease *lease = &connection->lease;
-    int64_t now = get_monotonic_milliseconds();
-    if (fg_update_lease(lease, sent->has_fetch, reply, sent->send_time, now) && sent->has_fetch)
-        set_error_result("{\"may_act\": false, \"lease_seconds\": 0}");
-    if (lease->is_revoked && !connection->store->revocation->is_revoked) {
-        connection->store->revocation->is_revoked = true;
-        save_revocation(connection->store);
-    }
+void sleep_milliseconds(udp_connection *connection, int64_t milliseconds) {
+    fg_reply reply;
+    cancel_requests(connection);
+    receive_reply(connection, get_monotonic_milliseconds() + milliseconds, &reply);
 }
 
 static void schedule_retry(retry_state *retry, int64_t delay_milliseconds, bool needs_failover) {
@@ -234,7 +263,6 @@ void exchange_request(udp_connection *connection, fg_request *request, reply_han
         schedule_retry(&retry, retry.backoff_milliseconds + 2 * connection->round_trip_milliseconds, true);
         const sent_request *sent;
         for (fg_reply reply; (sent = receive_reply(connection, retry.retry_time, &reply));) {
-            update_lease(connection, sent, &reply);
             memcpy(connection->store->session->cookie, reply.cookie, FG_COOKIE_SIZE);
             if (reply.refusal_reason == FG_REFUSAL_MALFORMED && sent->has_report) {
                 connection->omits_report = true;

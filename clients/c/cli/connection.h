@@ -13,7 +13,7 @@ enum {
 typedef struct {
     uint8_t nonce[FG_NONCE_SIZE];
     int64_t send_time;
-    bool has_fetch, has_report;
+    bool has_fetch, has_report, is_cancelled;
 } sent_request;
 
 /* Times are monotonic milliseconds. */
@@ -24,6 +24,9 @@ typedef struct {
     fg_activity activity;
     bool omits_report; /* A replica of a release before 0.6.0 has refused it. */
     fg_lease lease;
+    size_t rollback_reply_count;
+    uint64_t downloaded_version;   /* Requests send it if it exceeds the session's highest_version_seen. */
+    const char *reported_stop_line; /* NULL until a stop was reported. */
     uint32_t timeout_seconds;
     int64_t deadline, round_trip_milliseconds;
     struct pollfd sockets[2]; /* IPv4 and IPv6. */
@@ -43,13 +46,14 @@ typedef bool reply_handler(void *context, const fg_reply *reply, fg_request *req
 void init_connection(udp_connection *connection, const provisioning *device, state_store *store,
                      uint32_t timeout_seconds);
 
-/* Makes later exchanges ignore the replies to all requests so far. */
+/* Makes later exchanges ignore the replies to all requests so far, except for the lease. */
 void cancel_requests(udp_connection *connection);
 
 /* Fills in the header of `request`, and sends it until `handle_reply` returns true. */
 void exchange_request(udp_connection *connection, fg_request *request, reply_handler *handle_reply,
                       void *context);
 
-void sleep_milliseconds(const udp_connection *connection, int64_t milliseconds);
+/* Cancels all requests, and waits. */
+void sleep_milliseconds(udp_connection *connection, int64_t milliseconds);
 
 #endif

@@ -5,12 +5,16 @@
 #include <stdlib.h>
 #include <string.h>
 
+enum {
+    /* If a concurrent submit receives a stop during each of these downloads, the fetch grants no lease. */
+    MAX_RENEWAL_ATTEMPT_COUNT = 4
+};
+
 typedef struct {
+    udp_connection *connection;
     state_store *store;
-    session_record *session;
     fg_download download;
     uint64_t highest_version_seen;
-    bool is_rolled_back;
 } fetch_context;
 
 /* The settings are saved before the version that they belong to. */
@@ -43,10 +47,8 @@ static bool handle_part(void *argument, const fg_reply *reply, fg_request *reque
     if (status != FG_OK)
         return false;
     context->highest_version_seen = header->target_version;
-    context->is_rolled_back |= reply->is_rolled_back;
-    /* Requests keep the old number until the fetch is complete, so a repeated command is told again. */
-    if (!context->is_rolled_back)
-        context->session->highest_version_seen = header->target_version;
+    if (!context->connection->rollback_reply_count)
+        context->store->session->highest_version_seen = header->target_version;
 
     fg_fetch *requested = &request->fetch, missing = fg_plan_fetch(&context->download);
     int end_part = requested->first_part + requested->part_count;
@@ -66,18 +68,18 @@ static void download_update(udp_connection *connection, fetch_context *context) 
         exchange_request(connection, &request, handle_part, context);
 }
 
-fetch_result fetch_policy(udp_connection *connection) {
+/* Updates the saved policy to the version that is the latest at the start. Returns the part count. */
+static size_t update_policy(udp_connection *connection) {
     const fg_model *model = &connection->device->model;
     policy_record *policy = connection->store->policy;
-    fetch_context context = {.store = connection->store, .session = connection->store->session};
+    fetch_context context = {.connection = connection, .store = connection->store};
     const fg_update_header *header = &context.download.header;
     size_t max_part_count = fg_get_max_part_count(model);
     uint8_t *data = allocate_zeroed(max_part_count, FG_PART_SIZE);
     bool *is_part_received = allocate_zeroed(max_part_count, sizeof(bool));
-    connection->store->requires_writes = false;
-    if (context.session->highest_version_seen < policy->version)
-        context.session->highest_version_seen = policy->version;
-    context.highest_version_seen = context.session->highest_version_seen;
+    context.highest_version_seen = connection->store->session->highest_version_seen;
+    if (context.highest_version_seen < policy->version)
+        context.highest_version_seen = policy->version;
 
     for (uint64_t base_version = policy->version;; base_version = 0) {
         fg_init_download(&context.download, base_version, data, is_part_received, max_part_count);
@@ -92,11 +94,38 @@ fetch_result fetch_policy(udp_connection *connection) {
                             " does not match its policy_digest",
                             header->target_version);
     }
-    policy->version = context.session->highest_version_seen = header->target_version;
-    save_session(connection->store);
+    policy->version = connection->downloaded_version = header->target_version;
     if (header->base_version == 0 || header->base_version != header->target_version)
         save_policy(connection->store);
     free(data);
     free(is_part_received);
-    return (fetch_result){header->part_count, context.is_rolled_back};
+    return header->part_count;
+}
+
+fetch_result fetch_policy(udp_connection *connection) {
+    const state_store *store = connection->store;
+    fetch_result result = {0};
+    for (unsigned attempt_count = 0; attempt_count < MAX_RENEWAL_ATTEMPT_COUNT;) {
+        size_t rollback_reply_count = connection->rollback_reply_count;
+        bool is_marked = set_marker(store, RENEWAL_MARKER, true);
+        size_t part_count = update_policy(connection);
+        if (part_count > result.part_count)
+            result.part_count = part_count;
+        /* After a reply with ROLLED_BACK, the download is only a base: its target may be rolled back. */
+        if (connection->rollback_reply_count == rollback_reply_count) {
+            bool has_lease = fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds());
+            result.may_act = has_lease && (!is_marked || has_marker(store, RENEWAL_MARKER));
+            if (result.may_act || !has_lease)
+                break;
+            attempt_count++;
+        }
+        sleep_milliseconds(connection, 1); /* Only a request that is sent after the stop renews the lease. */
+    }
+    result.is_rolled_back = connection->rollback_reply_count;
+    return result;
+}
+
+void complete_fetch(state_store *store) {
+    store->session->highest_version_seen = store->policy->version;
+    save_session(store);
 }

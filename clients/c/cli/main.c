@@ -140,8 +140,14 @@ static int run_fetch(udp_connection *connection, const command_options *options)
     float *action = observation ? compute_action(model, parameters, observation) : NULL;
     if (options->parameters_path)
         replace_file(options->parameters_path, parameters, model->parameter_count * sizeof(float), true);
-    uint32_t lease_seconds = fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds());
+    uint32_t lease_seconds =
+        result.may_act ? fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds()) : 0;
     print_policy(model, connection->store, result, lease_seconds, action);
+    if (fflush(stdout) != 0 || ferror(stdout))
+        report_file_error("write", "standard output", true);
+    /* Only now, or a kill could leave the marker to firmware that still has the rolled-back parameters. */
+    set_marker(connection->store, PERMISSION_MARKER, lease_seconds);
+    complete_fetch(connection->store);
 
     free(action);
     free(workspace);
@@ -174,7 +180,7 @@ int main(int argument_count, char **arguments) {
     if (sodium_init() < 0)
         exit_with_error("cannot initialize libsodium");
     read_provisioning(arguments[2], &device);
-    open_store(&store, arguments[3], &device);
+    open_store(&store, arguments[3], &device, options.is_fetch);
     init_connection(&connection, &device, &store, timeout_seconds);
     if (options.fault)
         connection.fault = (uint8_t)parse_unsigned("fault", options.fault, UINT8_MAX);

@@ -1,3 +1,4 @@
+#include "history.h"
 #include "operations.h"
 #include "system.h"
 
@@ -27,6 +28,19 @@ static bool copy_reply(void *destination, const fg_reply *reply, fg_request *req
     return true;
 }
 
+/* Returns false if `version` is above the head. A gateway refuses every request with such a submission. */
+static bool is_version_committed(udp_connection *connection, uint64_t version) {
+    if (version <= connection->store->session->highest_version_seen)
+        return true;
+    fg_request request = {.fetch = {.base_version = connection->store->policy->version, .part_count = 1}};
+    fg_reply reply;
+    cancel_requests(connection);
+    exchange_request(connection, &request, copy_reply, &reply);
+    if (!reply.has_part)
+        exit_with_error("the reply to a fetch has no part: the device is REVOKED");
+    return version <= reply.part.header.target_version;
+}
+
 /* Allocates a sequence number above all that the cluster knows, and gets the current schedule. */
 static uint32_t allocate_sequence(udp_connection *connection, fg_schedule *schedule) {
     session_record *session = connection->store->session;
@@ -45,8 +59,14 @@ static uint32_t allocate_sequence(udp_connection *connection, fg_schedule *sched
 static void create_submission(udp_connection *connection, const float *gradient, uint64_t base_version,
                               fg_submission *submission) {
     const fg_model *model = &connection->device->model;
+    if (!is_version_committed(connection, base_version))
+        exit_with_error("base_version=%" PRIu64 " is above the cluster's latest version", base_version);
     fg_schedule schedule;
     uint32_t sequence = allocate_sequence(connection, &schedule);
+    if (may_apply_twice(connection->store->history, base_version, schedule.max_version_lag))
+        exit_with_error("base_version=%" PRIu64 " precedes the last %d submissions, so this gradient may "
+                        "have been applied; fetch, and compute a new one",
+                        base_version, MAX_HISTORY_COUNT);
     uint16_t block_indexes[2];
     size_t gradient_count = fg_select_blocks(model, &schedule, base_version, block_indexes);
     float *block_gradient = allocate_zeroed(model->block_size, sizeof(float));
@@ -97,13 +117,12 @@ static void wait_for_outcome(udp_connection *connection) {
     save_session(connection->store);
 }
 
-static void print_outcome(const session_record *session) {
+static void print_outcome(const fg_outcome *outcome, uint64_t base_version) {
     static const char *const names[] = {"APPLIED",  "STALE",     "FILTERED", "SUPERSEDED",
                                         "CONFLICT", "MALFORMED", "REVOKED"};
     printf("{\"sequence\": %" PRIu32 ", \"base_version\": %" PRIu64
            ", \"outcome\": \"%s\", \"version\": %" PRIu64 "}\n",
-           session->outcome.sequence, session->base_version,
-           names[session->outcome.code - FG_OUTCOME_APPLIED], session->outcome.value);
+           outcome->sequence, base_version, names[outcome->code - FG_OUTCOME_APPLIED], outcome->value);
     fflush(stdout);
 }
 
@@ -111,13 +130,24 @@ fg_outcome_code submit_gradient(udp_connection *connection, const float *gradien
     session_record *session = connection->store->session;
     uint8_t gradient_hash[FG_HASH_SIZE];
     fg_compute_hash(gradient_hash, gradient, connection->device->model.parameter_count * sizeof *gradient);
-    bool is_saved = session->base_version == base_version &&
+    const history_entry *entry = find_history_entry(connection->store->history, base_version, gradient_hash);
+    if (entry) {
+        print_outcome(&entry->outcome, base_version);
+        return entry->outcome.code;
+    }
+    /* Releases up to 0.6.0 saved a submission without checking its base_version. */
+    if (session->submission.sequence && session->outcome.code == FG_OUTCOME_UNKNOWN &&
+        !is_version_committed(connection, session->base_version))
+        session->submission.sequence = 0;
+    bool is_saved = session->submission.sequence && session->base_version == base_version &&
                     memcmp(session->gradient_hash, gradient_hash, FG_HASH_SIZE) == 0;
     if (session->submission.sequence && !is_terminal(session->outcome.code)) {
         wait_for_outcome(connection);
         if (!is_saved)
-            print_outcome(session);
+            print_outcome(&session->outcome, session->base_version);
     }
+    if (!is_saved && session->submission.sequence && session->outcome.code != FG_OUTCOME_CONFLICT)
+        archive_submission(connection->store);
     /* After CONFLICT the gradient can never be applied under its sequence number, so a new one is safe. */
     for (; !is_saved || session->outcome.code == FG_OUTCOME_CONFLICT; is_saved = true) {
         create_submission(connection, gradient, base_version, &session->submission);
@@ -126,6 +156,6 @@ fg_outcome_code submit_gradient(udp_connection *connection, const float *gradien
         session->outcome = (fg_outcome){.code = FG_OUTCOME_UNKNOWN};
         wait_for_outcome(connection);
     }
-    print_outcome(session);
+    print_outcome(&session->outcome, base_version);
     return session->outcome.code;
 }

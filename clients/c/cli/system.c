@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -56,27 +57,40 @@ char *join_strings(const char *prefix, const char *suffix) {
     return text;
 }
 
-void sync_parent_directory(const char *path) {
-    char *path_copy = join_strings(path, "");
-    int directory = open(dirname(path_copy), O_RDONLY);
-    if (directory < 0 || fsync(directory) != 0)
-        exit_with_error("cannot sync the directory of %s: %s", path, strerror(errno));
-    close(directory);
-    free(path_copy);
+void report_file_error(const char *operation, const char *path, bool is_required) {
+    if (is_required)
+        exit_with_error("cannot %s %s: %s", operation, path, strerror(errno));
+    fprintf(stderr, "warning: cannot %s %s: %s\n", operation, path, strerror(errno));
 }
 
-void replace_file(const char *path, const void *data, size_t size, bool is_required) {
+bool sync_parent_directory(const char *path) {
+    char *path_copy = join_strings(path, "");
+    int directory = open(dirname(path_copy), O_RDONLY);
+    bool is_synced = directory >= 0 && fsync(directory) == 0;
+    if (directory >= 0)
+        close(directory);
+    free(path_copy);
+    return is_synced;
+}
+
+bool replace_file(const char *path, const void *data, size_t size, bool is_required) {
     char *temporary_path = join_strings(path, ".new");
     FILE *file = fopen(temporary_path, "wb");
     bool is_written =
         file && fwrite(data, 1, size, file) == size && fflush(file) == 0 && fsync(fileno(file)) == 0;
-    if (file && fclose(file) == 0 && is_written && rename(temporary_path, path) == 0)
-        sync_parent_directory(path);
-    else if (is_required)
-        exit_with_error("cannot write %s: %s", path, strerror(errno));
-    else
-        fprintf(stderr, "warning: cannot write %s: %s\n", path, strerror(errno));
+    bool is_replaced = file && fclose(file) == 0 && is_written && rename(temporary_path, path) == 0 &&
+                       sync_parent_directory(path);
+    if (!is_replaced) {
+        int write_error = errno;
+        struct stat status;
+        /* A partial file would keep the disk full. This function creates no other type of file. */
+        if (lstat(temporary_path, &status) == 0 && S_ISREG(status.st_mode))
+            unlink(temporary_path);
+        errno = write_error;
+        report_file_error("write", path, is_required);
+    }
     free(temporary_path);
+    return is_replaced;
 }
 
 int64_t get_monotonic_milliseconds(void) {

@@ -8,6 +8,9 @@
 
 _Noreturn void exit_with_error(const char *format, ...) __attribute__((format(printf, 1, 2)));
 
+/* Reports that `operation` failed on `path` with errno: as an error if `is_required`, else as a warning. */
+void report_file_error(const char *operation, const char *path, bool is_required);
+
 /* Sets a line that exit_with_error also prints, on standard output. */
 void set_error_result(const char *line);
 
@@ -16,11 +19,12 @@ void *allocate_zeroed(size_t count, size_t element_size);
 /* Returns the content of a file, followed by a zero byte. The caller frees it. */
 void *read_file(const char *path, size_t max_size, size_t *size);
 
-/* Replaces a file atomically and durably. Unless `is_required`, a failed write is only a warning. */
-void replace_file(const char *path, const void *data, size_t size, bool is_required);
+/* Replaces a file atomically and durably. Unless `is_required`, a failed write is only a warning, and
+ * returns false. It leaves no temporary file. */
+bool replace_file(const char *path, const void *data, size_t size, bool is_required);
 
-/* Makes the directory entry of `path` durable. */
-void sync_parent_directory(const char *path);
+/* Makes the directory entry of `path` durable. Returns false, with errno, on failure. */
+bool sync_parent_directory(const char *path);
 
 /* Returns the concatenation. The caller frees it. */
 char *join_strings(const char *prefix, const char *suffix);

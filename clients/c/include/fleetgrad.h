@@ -214,7 +214,7 @@ typedef struct {
     uint8_t cookie[FG_COOKIE_SIZE];
     uint32_t refusal_value;
     bool is_address_validated, has_part;
-    bool is_rolled_back; /* Stop acting on every version up to the request's highest_version_seen. */
+    bool is_rolled_back; /* A stop: any version may be rolled back. See fg_lease.min_valid_version. */
     uint32_t highest_sequence;
     fg_schedule schedule;
     uint8_t outcome_count;
@@ -255,13 +255,15 @@ size_t fg_select_blocks(const fg_model *model, const fg_schedule *schedule, uint
 typedef struct {
     int64_t expiry_time, stop_time;
     bool is_revoked; /* Permanent: save it. The times are invalid after a restart. */
+    /* Never act on a lower version, even with a lease. Save it together with highest_version_seen. */
+    uint64_t min_valid_version;
 } fg_lease;
 
 /* Starts without permission. */
 void fg_init_lease(fg_lease *lease, bool is_revoked);
 
 /* Call it with every reply and refusal. `has_fetch` and `send_time` describe the request that it answers.
- * Returns true if the device must stop acting. */
+ * Returns true if the device must stop acting. After a rollback, fetch until a reply renews the lease. */
 bool fg_update_lease(fg_lease *lease, bool has_fetch, const fg_reply *reply, int64_t send_time, int64_t now);
 
 /* Returns for how long the device may still act. */

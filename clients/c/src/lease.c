@@ -16,7 +16,10 @@ static bool reports_revocation(bool has_fetch, const fg_reply *reply) {
 
 bool fg_update_lease(fg_lease *lease, bool has_fetch, const fg_reply *reply, int64_t send_time, int64_t now) {
     lease->is_revoked |= reports_revocation(has_fetch, reply);
-    if (lease->is_revoked || (reply->refusal_reason == FG_SERVED && !reply->may_act)) {
+    bool is_served = reply->refusal_reason == FG_SERVED, is_rolled_back = is_served && reply->is_rolled_back;
+    if (is_rolled_back && reply->has_part && reply->part.header.target_version > lease->min_valid_version)
+        lease->min_valid_version = reply->part.header.target_version;
+    if (lease->is_revoked || is_rolled_back || (is_served && !reply->may_act)) {
         lease->expiry_time = INT64_MIN;
         lease->stop_time = now;
         return true;

@@ -15,7 +15,7 @@ from dataclasses import replace
 from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD, Channel, Overhead, SentRequest, Transmission
 from fleetgrad.agent.fetcher import Fetcher
 from fleetgrad.agent.identity import Identity
-from fleetgrad.agent.lease import Lease
+from fleetgrad.agent.lease import Lease, reports_unbounded_rollback
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
@@ -44,6 +44,8 @@ __all__ = ["DEFAULT_BYTE_BUDGET", "Agent", "GradientRequest"]
 DEFAULT_BYTE_BUDGET = 300_000
 _MIN_BYTE_BUDGET = 5000
 _OVER_BUDGET_SAVE_INTERVAL_SECONDS = 300.0
+_RENEWAL_DELAY_SECONDS = 0.001
+"""Only a fetch that is sent strictly after a stop renews the lease."""
 
 
 class Agent:
@@ -91,7 +93,9 @@ class Agent:
             self._persistence.restore_state(now)
         self._expiry_time = -math.inf
         """Follows the lease once a change is saved, so that no restart undoes a stop that was visible."""
-        self._set_permission(False, now)
+        sync.set_permission(False)
+        self._announced_permission = False
+        self._listener.record_permission(identity.name, False, now)
 
     @property
     def policy(self) -> Policy | None:
@@ -179,14 +183,40 @@ class Agent:
         if received is None:
             return
         sent, reply = received
+        self._record_permission(sent, reply, now)
         try:
             self._listener.record_reply(self.identity.name, sent.request, reply, now)
-        finally:  # a listener that writes to a full disk must not hide a stop
-            self._lease.record_reply(sent.request, reply, sent.sent_time, now)
-            self._apply_lease(now)
+        finally:
+            self._handle_reply(sent, reply, now)
+
+    def handle_undelivered(self, datagram: bytes, now: float) -> None:
+        """Take a request that the network could not deliver, and retry it without waiting for its timeout."""
+        if sent := self._channel.expire_undelivered(datagram, now):
+            self._retry_request(sent, now)
+
+    def _record_permission(self, sent: SentRequest, reply: Reply | Refusal, now: float) -> None:
+        """Save and apply a stop or a rollback. A renewal takes effect only in `_apply_lease`."""
+        is_stop = self._lease.record_reply(sent.request, reply, sent.sent_time, now)
+        is_new_rollback = (
+            isinstance(reply, Reply)
+            and reply.is_rolled_back
+            and self._sync.record_rollback(sent.request, reply.part)
+        )
+        if not (is_stop or is_new_rollback):
+            return
+        if self._persistence is not None:
+            if is_new_rollback:
+                self._persistence.mark_policy_outdated()
+            self._persistence.save_lease(now)
+        self._expiry_time = -math.inf
+        if self._sync.may_act:
+            self._sync.set_permission(False)
+
+    def _handle_reply(self, sent: SentRequest, reply: Reply | Refusal, now: float) -> None:
         if sent.is_hedge and sent.request.fetch is not None:
             self._follow_hedge(sent, reply, now)
         if isinstance(reply, Refusal):
+            self._apply_lease(now)
             if sent.is_hedge:
                 return
             if not is_report_refused(sent.request, reply):
@@ -205,21 +235,15 @@ class Agent:
             self.refusal_reason = RefusalReason.REVOKED
             self._channel.link.suspend_until(now + HOUR_SECONDS)
 
-    def handle_undelivered(self, datagram: bytes, now: float) -> None:
-        """Take a request that the network could not deliver, and retry it without waiting for its timeout."""
-        if sent := self._channel.expire_undelivered(datagram, now):
-            self._retry_request(sent, now)
-
     def _apply_lease(self, now: float) -> None:
         if self._persistence is not None:
             self._persistence.save_lease(now)
-        self._expiry_time = self._lease.expiry_time
+        self._expiry_time = -math.inf if self._sync.awaits_valid_policy else self._lease.expiry_time
         if (may_act := now < self._expiry_time) != self._sync.may_act:
-            self._set_permission(may_act, now)
-
-    def _set_permission(self, may_act: bool, now: float) -> None:
-        self._sync.set_permission(may_act)
-        self._listener.record_permission(self.identity.name, may_act, now)
+            self._sync.set_permission(may_act)
+        if may_act != self._announced_permission:
+            self._announced_permission = may_act
+            self._listener.record_permission(self.identity.name, may_act, now)
 
     def _follow_hedge(self, hedge: SentRequest, reply: Reply | Refusal, now: float) -> None:
         """Move to the replica of a hedged fetch, if it answers first and can serve."""
@@ -251,16 +275,16 @@ class Agent:
     def _update_policy(self, sent: SentRequest, reply: Reply, now: float) -> None:
         previous_version = self.policy.version if self.policy else -1
         self._sync.record_settings(reply)
-        is_new_rollback = reply.is_rolled_back and self._sync.record_rollback(sent.request, reply.part)
         if sent.request.fetch is not None:
             self._fetcher.handle_reply(sent, reply, now)
-        elif is_new_rollback:
-            self._fetcher.schedule_refetch(now)
         if reply.part is not None and self._sync.needs_settings:
             self._fetcher.schedule_refetch(now)
-        self._sync.uninstall_invalid_policy()  # only now, so that a rollback of one part needs no fallback
+        if reports_unbounded_rollback(sent.request, reply):
+            self._fetcher.schedule_refetch(now + _RENEWAL_DELAY_SECONDS)
+        self._sync.uninstall_invalid_policy()
         if self._persistence is not None:
             self._persistence.save_policies(now)
+        self._apply_lease(now)
         if self.policy is not None and self.policy.version > previous_version:
             self._listener.record_policy(self.identity.name, self.policy, now)
 

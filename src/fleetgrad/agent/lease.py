@@ -12,6 +12,12 @@ def _reports_revocation(request: Request, reply: Reply | Refusal) -> bool:
     return lacks_part or any(outcome.code == OutcomeCode.REVOKED for outcome in reply.outcomes)
 
 
+def reports_unbounded_rollback(request: Request, reply: Reply) -> bool:
+    """Return True if `reply` reports a rollback without naming the head, so any version may be affected."""
+    names_head = request.fetch and reply.part and request.fetch.is_answered_with_head(reply.part)
+    return reply.is_rolled_back and not names_head
+
+
 class Lease:
     """Times are on the agent's monotonic clock."""
 
@@ -24,13 +30,17 @@ class Lease:
         self._duration_seconds = duration_seconds
         self._stop_time = -math.inf
 
-    def record_reply(self, request: Request, reply: Reply | Refusal, sent_time: float, now: float) -> None:
-        """End the lease at any stop. Renew it only if `request` was sent after the last stop arrived.
+    def record_reply(self, request: Request, reply: Reply | Refusal, sent_time: float, now: float) -> bool:
+        """End the lease and return True at a stop. Renew it only if `request` was sent after the last stop.
 
         Requests that were in flight together may have been served in either order.
         """
         self.is_revoked |= _reports_revocation(request, reply)
-        if self.is_revoked or (isinstance(reply, Reply) and not reply.may_act):
+        is_stop = self.is_revoked or (
+            isinstance(reply, Reply) and (not reply.may_act or reports_unbounded_rollback(request, reply))
+        )
+        if is_stop:
             self.expiry_time, self._stop_time = -math.inf, now
         elif isinstance(reply, Reply) and reply.part is not None and sent_time > self._stop_time:
             self.expiry_time = max(self.expiry_time, sent_time + self._duration_seconds)
+        return is_stop

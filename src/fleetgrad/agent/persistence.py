@@ -86,6 +86,10 @@ class Persistence:
             used_seconds = max(elapsed_seconds, MAX_UNSAVED_SECONDS)
             self._restored_expiry_time = now + document["remaining_seconds"] - used_seconds
 
+    def mark_policy_outdated(self) -> None:
+        """Make `save_lease` delete the saved lease until `save_policies` has succeeded."""
+        self._is_policy_saved, self._saved_progress = False, ()
+
     def save_lease(self, now: float) -> None:
         """Save the start or the end of the lease. An outdated policy, which may be rolled back, gets none."""
         lease = self._lease

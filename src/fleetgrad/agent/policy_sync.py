@@ -30,7 +30,7 @@ class Policy:
     settings: DeviceSettings | None = None
     """The job's exploration and reward as of this version. If None, the provisioned ones apply."""
     may_act: bool = True
-    """False outside the rollout, after a revocation, and once the lease has expired."""
+    """False outside the rollout, if revoked or possibly rolled back, and once the lease has expired."""
 
 
 @dataclass
@@ -106,6 +106,11 @@ class PolicySync:
         if self.settings is not None:
             return self.settings.digest
         return NO_SETTINGS_DIGEST if self.accepts_status else None
+
+    @property
+    def awaits_valid_policy(self) -> bool:
+        """True from a rollback until a later version is installed."""
+        return (self.installed or self.initial).version < self.min_valid_version
 
     def record_settings(self, reply: Reply) -> None:
         """Take the job's settings from `reply`, unless a newer reply has passed it."""

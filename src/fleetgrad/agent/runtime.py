@@ -13,6 +13,7 @@ from typing import Literal, Self
 
 import numpy as np
 
+from fleetgrad.agent.callbacks import CallbackGuard
 from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET, Agent, GradientRequest
 from fleetgrad.agent.identity import Identity
@@ -51,7 +52,7 @@ class AgentRuntime:
         basis: `BlockBasis(identity.spec)`, with the initial parameters if the cluster imported its own.
         source: Without one, the controller only follows the policy. Any `fault` and `activity` are reported.
         compute_seconds: How long `source` takes. A gradient is requested this much earlier.
-        listener: Its methods are called in the agent's thread.
+        listener: Its methods are called in the agent's thread. Exceptions of it and `source` are only logged.
     """
 
     def __init__(
@@ -72,6 +73,7 @@ class AgentRuntime:
             raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={identity.spec}")
         self._basis = basis
         self._source = source
+        self._guard = CallbackGuard(identity.name)
         self._rng = np.random.default_rng()
         self._is_stopping = threading.Event()
         self._is_online = True
@@ -84,7 +86,7 @@ class AgentRuntime:
                 identity,
                 _read_clock(),
                 store=store,
-                listener=listener,
+                listener=None if listener is None else self._guard.wrap_listener(listener),
                 byte_budget=byte_budget,
                 overhead=self._transport.overhead,
                 compute_seconds=compute_seconds,
@@ -119,9 +121,18 @@ class AgentRuntime:
         """Return the traffic of the last hour."""
         return self._agent.get_metered_bytes(_read_clock())
 
+    def _read_fault(self) -> DeviceFault:
+        return DeviceFault(getattr(self._source, "fault", None) or DeviceFault.NONE)
+
+    def _read_activity(self) -> DeviceActivity:
+        return DeviceActivity(getattr(self._source, "activity", None) or DeviceActivity.UNKNOWN)
+
     def _poll_agent(self) -> list[Transmission]:
-        self._agent.report_fault(getattr(self._source, "fault", DeviceFault.NONE))
-        self._agent.report_activity(getattr(self._source, "activity", DeviceActivity.UNKNOWN))
+        agent, guard = self._agent, self._guard
+        agent.report_fault(guard.run_callback("source.fault", self._read_fault, DeviceFault.OTHER))
+        agent.report_activity(
+            guard.run_callback("source.activity", self._read_activity, DeviceActivity.UNKNOWN)
+        )
         self._is_online = any(route.is_routable() for route in self._transport.routes)
         return self._agent.poll(_read_clock(), self._is_online)
 
@@ -134,7 +145,7 @@ class AgentRuntime:
 
     @contextlib.contextmanager
     def _log_failure(self) -> Iterator[None]:
-        """A failing source or listener must not end policy updates."""
+        """An unexpected error must not end policy updates."""
         try:
             yield
         except Exception:
@@ -162,7 +173,9 @@ class AgentRuntime:
             for transmission in self._poll_agent():
                 self._transport.send_request(transmission)
             if request := agent.take_gradient_request():
-                self._submit_gradient(request)
+                self._guard.run_callback(
+                    "source.provide_gradient", lambda: self._submit_gradient(request), None
+                )
 
     def _submit_gradient(self, request: GradientRequest) -> None:
         gradient = self._source.provide_gradient(request) if self._source else None

@@ -29,12 +29,22 @@ class StateStore(Protocol):
 def write_private_file(path: Path, data: bytes) -> None:
     """Replace `path` atomically and durably with a file of mode 0600."""
     temporary_path = path.with_name(f".{path.name}.tmp")
-    with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
+    _delete_regular_file(temporary_path)  # an existing file would keep its owner and mode
+    try:
+        with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    except OSError:
+        _delete_regular_file(temporary_path)  # a partial file would keep the disk full
+        raise
     _sync_directory(path.parent)
+
+
+def _delete_regular_file(path: Path) -> None:
+    if path.is_file():
+        path.unlink(missing_ok=True)
 
 
 def _sync_directory(directory: Path) -> None:

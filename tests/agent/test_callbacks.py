@@ -1,0 +1,72 @@
+"""`AgentRuntime` receives stops and rollbacks whatever the firmware's source and listener do."""
+
+import select
+import socket
+import time
+
+import pytest
+
+from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollout import create_rollout
+from fleetgrad.policy.basis import BlockBasis
+from tests.agent.harness import SMALL_SPEC, World
+from tests.agent.test_settings import PROVISIONED, update_job
+from tests.c_client.harness import ScriptedGateway, create_identity
+
+
+def raise_error(*arguments):
+    raise OSError("the sensor bus is down")
+
+
+def raise_exit(*arguments):
+    raise SystemExit
+
+
+def assert_runtime_follows_the_cluster(directory, source=None, listener=None):
+    world = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1)
+    gateway, version = ScriptedGateway(world), update_job(world, PROVISIONED)
+
+    def serve_until(expected):
+        deadline = time.monotonic() + 30
+        while not (policy := runtime.policy) or (policy.version, policy.may_act) != expected:
+            assert time.monotonic() < deadline
+            if select.select([udp_socket], [], [], 0.01)[0]:
+                datagram, address = udp_socket.recvfrom(2048)
+                for reply in gateway.exchange_datagram(datagram):
+                    udp_socket.sendto(reply, address)
+
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        identity, basis = create_identity(world, udp_socket.getsockname()[1]), BlockBasis(SMALL_SPEC)
+        with AgentRuntime(
+            identity, directory, basis, source, compute_seconds=0.01, listener=listener
+        ) as runtime:
+            serve_until((version, True))
+            world.commit_entry(create_rollback(world.archive, 0, "test"))
+            serve_until((version + 1, True))
+            world.commit_entry(create_rollout(0.0))
+            serve_until((version + 1, False))
+
+
+@pytest.mark.parametrize("name", ["record_reply", "record_permission", "record_policy"])
+def test_failing_listener_hides_no_stop_and_no_rollback(tmp_path, caplog, name):
+    listener = AgentListener()
+    setattr(listener, name, raise_error)
+    assert_runtime_follows_the_cluster(tmp_path, listener=listener)
+    assert caplog.text.count(f"listener.{name} of agent") == 1
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("fault", property(raise_error)),
+        ("fault", None),
+        ("activity", property(raise_exit)),
+        ("activity", "on"),
+    ],
+)
+def test_failing_source_hides_no_stop_and_no_rollback(tmp_path, name, value):
+    source = type("Source", (), {"provide_gradient": raise_error, name: value})()
+    assert_runtime_follows_the_cluster(tmp_path, source)
