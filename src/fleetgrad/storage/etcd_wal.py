@@ -3,8 +3,10 @@
 A segment is a sequence of frames followed by preallocated zeros. A frame is a little-endian 64-bit header
 and a protobuf `walpb.Record`, padded to a multiple of 8 bytes. The header's low 56 bits are the record's
 length. Each record holds the running CRC-32C of all data. As in etcd, the log ends at the first invalid one.
+An unreadable record is invalid too.
 """
 
+import errno
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +19,8 @@ from google.protobuf.descriptor_pb2 import FieldDescriptorProto, FileDescriptorP
 from google.protobuf.message import DecodeError
 
 SEGMENT_BYTES = 64_000_000
+DAMAGED_FILE_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+"""How a read reports an unreadable sector or a failed checksum of the file system."""
 
 _HEADER_BYTES = 8
 _ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE = 2, 3, 5
@@ -45,6 +49,15 @@ class LogPosition(msgspec.Struct, frozen=True):
     commit_index: int = 0
     last_entry: tuple[int, int] = (0, 0)
     """(term, index). Raft elects only a member whose pair is the highest of a majority."""
+
+
+def _read_bytes(segment: BinaryIO, byte_count: int) -> bytes:
+    try:
+        return segment.read(byte_count)
+    except OSError as error:
+        if error.errno not in DAMAGED_FILE_ERRNOS:
+            raise
+        return b""
 
 
 class WalReader:
@@ -84,16 +97,19 @@ class WalReader:
                 self._last_entry = (entry.term, entry.index)
             if _STATE_TYPE in last_data:
                 self._state = _HardState.FromString(last_data[_STATE_TYPE])
-            os.fdatasync(segment.fileno())
+            if last_data:
+                os.fdatasync(segment.fileno())
 
     def _iterate_valid_records(self, segment: BinaryIO) -> Iterator[tuple[int, bytes]]:
         """Yield (type, data). The next call reads an invalid record again, as etcd may be writing it."""
         record = _Record()
         segment.seek(self._offset)
-        while 0 < (length := int.from_bytes(segment.read(_HEADER_BYTES)[:-1], "little")) < SEGMENT_BYTES:
+        while (
+            0 < (length := int.from_bytes(_read_bytes(segment, _HEADER_BYTES)[:-1], "little")) < SEGMENT_BYTES
+        ):
             padded_length = length + -length % 8
             try:
-                record.ParseFromString(segment.read(padded_length)[:length])
+                record.ParseFromString(_read_bytes(segment, padded_length)[:length])
             except DecodeError:
                 return
             data = record.data

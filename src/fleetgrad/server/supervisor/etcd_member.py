@@ -26,7 +26,12 @@ from fleetgrad.server.supervisor.etcd_probes import (
 )
 from fleetgrad.server.supervisor.markers import Marker, MarkerStore
 from fleetgrad.server.supervisor.member_hosts import replace_unresolvable_urls, restore_peer_urls
-from fleetgrad.server.supervisor.membership import add_new_identity, adopt_identity, format_peer_url
+from fleetgrad.server.supervisor.membership import (
+    Rejoiner,
+    adopt_identity,
+    format_peer_url,
+    remove_replaced_voter,
+)
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.recovery import (
     Action,
@@ -46,7 +51,7 @@ from fleetgrad.server.supervisor.reports import (
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
-from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, Watchdog
+from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, HangWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
 from fleetgrad.storage.etcd_wal import WalReader
@@ -90,7 +95,9 @@ class EtcdMember:
         self._wal = WalReader(config.etcd_path)
         self._marker_save_time = -float("inf")
         self._verifier = DatabaseVerifier(config, session, self._etcd)
+        self._rejoiner = Rejoiner(config)
         self._watchdog = Watchdog()
+        self._hang_watchdog = HangWatchdog()
         self._archive_watchdog = ArchiveWatchdog()
         self._connection_watchdog = ConnectionWatchdog(
             config.majority_count, _ELECTION_TIMEOUTS_BEFORE_RECONNECTION * config.election_timeout_ms / 1000
@@ -106,13 +113,28 @@ class EtcdMember:
             cluster_id=cluster_id,
             server_key_digest=key_check.digest,
         )
+        self._other_owner_name = ""
+        if (owner := self._markers.read_owner()) and owner.replica_name not in ("", config.name):
+            self._ignore_disk(owner.replica_name)
 
-    async def check_cluster(self) -> None:
-        """Raise InputError if a majority is of another cluster. Needed only without `config.cluster_id`."""
+    def _ignore_disk(self, owner_name: str) -> None:
+        """Treat a peer's etcd directory as empty. It is unchanged until a rejoin, so it can be returned."""
+        self._other_owner_name = owner_name
+        marker = Marker(
+            defect=f"the data directory belongs to {owner_name}", progress=self.report.marker.progress
+        )
+        self.report = replace(self.report, marker=marker, position=None)
+
+    async def compare_disk_with_peers(self) -> None:
+        """Files of a release before 0.7.0 name no owner. Raises InputError for another cluster's."""
         peers = await fetch_replica_reports(self._session, self._config.peers)
         names = [peer.name for peer in peers if is_foreign_peer(self.report, peer)]
         if len(names) >= self._config.majority_count:
             raise create_foreign_data_error(self._config, f"it is not the cluster of replicas={names}")
+        owner = self._markers.read_owner()
+        for peer in peers:
+            if owner and not owner.replica_name and peer.marker.disk_id == self.report.marker.disk_id:
+                self._ignore_disk(peer.name)
 
     async def run(self) -> None:
         logged_message = ""
@@ -150,7 +172,7 @@ class EtcdMember:
         peers = [peer for peer in peers if peer.name not in foreign_names]
         self.report = replace(
             self.report,
-            position=await asyncio.to_thread(self._wal.read_position),
+            position=None if self._other_owner_name else await asyncio.to_thread(self._wal.read_position),
             archive=archive,
             peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
@@ -160,6 +182,7 @@ class EtcdMember:
             self._verifier.set_state(DatabaseState.DAMAGED)
         was_running = self._process.is_running
         await self._update_marker(peers)
+        await self._kill_if_hung(status, peers)
         await self._stop_if_stalled(peers)
         is_blocked = await self._is_blocked(status)
         if self._process.is_running and self._connection_watchdog.detect_stall(is_blocked, peers):
@@ -175,7 +198,7 @@ class EtcdMember:
                 detail += f"; replicas={foreign_names} have data of another cluster (docs/recovery.md)"
             return ReplicaState.WAITING, detail
         if status is None or is_blocked:
-            return ReplicaState.NO_QUORUM, ""
+            return ReplicaState.NO_QUORUM, self._hang_watchdog.describe_silence()
         detail = (
             await self._complete_catch_up(status, peers)
             or await self._verifier.verify_database(self.report, peers)
@@ -183,6 +206,9 @@ class EtcdMember:
         )
         if self.report.is_verified_voter:
             await restore_peer_urls(self._etcd, self._config, peers)
+            if self.report.etcd_role is EtcdRole.LEADER:
+                with contextlib.suppress(EtcdError):  # the rejoining replica may remove it first
+                    await remove_replaced_voter(self._etcd, self._config)
         return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
 
     async def _is_blocked(self, status: MemberStatus | None) -> bool:
@@ -234,6 +260,8 @@ class EtcdMember:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
         marker = replace(marker, defect=defect)
         self.report = replace(self.report, marker=marker)
+        if self._other_owner_name:
+            return
         if marker.defect and self._process.is_running:
             await self._stop_process()
         is_due = time.monotonic() - self._marker_save_time >= _MARKER_INTERVAL_SECONDS
@@ -272,12 +300,25 @@ class EtcdMember:
         has_quorum = sum(peer.has_quorum for peer in peers) >= self._config.majority_count
         return has_quorum and any(peer.is_verified_voter for peer in peers)
 
+    async def _probe_peer_port(self) -> bool:
+        peer_url = self._config.format_local_url(self._config.address.etcd_peer_port)
+        return await fetch_cluster_version(self._session, peer_url) is not None
+
+    async def _kill_if_hung(self, status: MemberStatus | None, peers: Sequence[ReplicaReport]) -> None:
+        """A restart under the same identity is safe whatever the state of the peers."""
+        if self._process.is_running and self._hang_watchdog.detect_hang(
+            status is not None or await self._probe_peer_port()
+        ):
+            logger.warning("killing etcd: it answers on neither port")
+            if self._can_be_replaced(peers):
+                self._watchdog.record_failure()
+            await self._process.stop(timeout_seconds=0)
+            self._mark_stopped()
+
     async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
         if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers)):
             logger.warning("stopping etcd: it has not joined the others' service in time")
-            peer_url = self._config.format_local_url(self._config.address.etcd_peer_port)
-            is_responsive = await fetch_cluster_version(self._session, peer_url) is not None
-            self._watchdog.record_stall(self.report, is_responsive)
+            self._watchdog.record_stall(self.report, await self._probe_peer_port())
             await self._stop_process()
 
     async def _stop_process(self) -> None:
@@ -294,6 +335,11 @@ class EtcdMember:
         if fault := await self._key_check.find_fault(peers):
             return fault
         action, reason = decide_start(self.report, peers, len(self._config.replicas))
+        if action is Action.WAIT and self._other_owner_name:
+            return (
+                f"{self.report.marker.defect}; if two volumes were swapped, swap them back and restart; "
+                "otherwise this replica rejoins once the others have a quorum"
+            )
         if action is Action.WAIT:
             return find_missing_resource(self._config) or reason
         if fault := await self._find_external_fault(peers):
@@ -314,12 +360,19 @@ class EtcdMember:
         elif action is Action.REJOIN:
             etcd = self._connect_to_quorum(peers)
             await replace_unresolvable_urls(etcd, self._config, peers)
-            peer_urls = await add_new_identity(etcd, self._config, [peer.name for peer in peers])
+            if sum(peer.has_quorum for peer in peers) < self._config.majority_count:
+                # Their quorum may depend on a machine that still runs the identity which a rejoin retires.
+                return f"{reason}; the other replicas must form a quorum without {self._config.name}"
+            stalled_names = [
+                p.name for p in peers if p.etcd_role is EtcdRole.STOPPED or find_archive_gap(p, peers)
+            ]
+            peer_urls = await self._rejoiner.add_new_identity(etcd, [p.name for p in peers], stalled_names)
             self._watchdog.clear_failures()
             marker = replace(marker, initial_member_disk_ids=[])
         if action is not Action.RESUME:
             self.report = replace(self.report, position=None)
             await asyncio.to_thread(self._delete_member_directory)
+            self._other_owner_name = ""
         await self._save_marker(marker)
         self._catch_up_index = max(
             (progress.commit_index for progress in marker.progress.values()), default=0
@@ -328,6 +381,7 @@ class EtcdMember:
         command = build_etcd_command(self._binary, self._config, cluster_state, peer_urls)
         self._verifier.set_state(DatabaseState.UNVERIFIED)
         self._process.start(command, build_etcd_environment())
+        self._hang_watchdog.record_start()
         return f"starting etcd with action={action.value}: {reason}"
 
     def _delete_member_directory(self) -> None:

@@ -12,6 +12,7 @@ import msgspec
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.files import sync_path, write_file_durably
+from fleetgrad.storage.etcd_wal import DAMAGED_FILE_ERRNOS
 
 _SENTINEL_NAMES = ("sentinel-0", "sentinel-1")
 
@@ -105,6 +106,10 @@ class MarkerStore:
         try:
             saved = msgspec.json.decode(self._path.read_bytes(), type=_MarkerFile)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return None
+        except OSError as error:
+            if error.errno not in DAMAGED_FILE_ERRNOS:
+                raise
             return None
         checksums = (_compute_checksum(saved.marker), saved.owner.compute_checksum())
         return saved if (saved.marker_checksum, saved.owner_checksum) == checksums else None

@@ -75,7 +75,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
         key_check = ServerKeyCheck(config, session, storage_only)
         member = EtcdMember(config, session, binary, etcd_process, cluster_id, key_check)
         if not config.cluster_id:
-            await member.check_cluster()
+            await member.compare_disk_with_peers()
         processes = [etcd_process, *services.processes]
         disk_probe = DiskProbe(config.data_path)
 

@@ -5,10 +5,13 @@ from collections.abc import Sequence
 
 from fleetgrad.server.archiver.client import ArchiveStatus
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
+from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 
 _FAILURE_WINDOW_SECONDS = 300.0
 _MAX_FAILURE_COUNT = 2
 _STALL_TIMEOUT_SECONDS = 15.0
+_MAX_PROBE_INTERVAL_SECONDS = 5.0
+"""A longer interval means that the supervisor itself was paused, so etcd is not to blame."""
 _MAX_ARCHIVE_DELAY_SECONDS = 3.0
 _MIN_PARTITION_SECONDS = 5.0
 _REJOIN_SHARE = 0.2
@@ -71,6 +74,40 @@ class ConnectionWatchdog:
         has_leader = any(peer.etcd_role is EtcdRole.LEADER for peer in peers)
         needs_election = not has_leader or self._stall_start_time > self._partition_end_time
         return now - self._stall_start_time > self._timeout_seconds * (1 if needs_election else _REJOIN_SHARE)
+
+
+class HangWatchdog:
+    """Notices that the etcd process answers on neither port. It needs no quorum to answer."""
+
+    def __init__(self) -> None:
+        self._timeout_seconds = _STALL_TIMEOUT_SECONDS
+        self.record_start()
+
+    def record_start(self) -> None:
+        self._probe_time, self._has_answered = time.monotonic(), False
+        self._silent_seconds = 0.0
+
+    def detect_hang(self, has_answered: bool) -> bool:
+        now = time.monotonic()
+        self._silent_seconds += min(now - self._probe_time, _MAX_PROBE_INTERVAL_SECONDS)
+        self._probe_time = now
+        if has_answered:
+            self._has_answered, self._silent_seconds, self._timeout_seconds = (
+                True,
+                0.0,
+                _STALL_TIMEOUT_SECONDS,
+            )
+        is_hung = self._silent_seconds >= self._timeout_seconds
+        if is_hung and not self._has_answered:
+            self._timeout_seconds *= 2  # a start that is only slow must succeed in the end
+        return is_hung
+
+    def describe_silence(self) -> str:
+        if self._silent_seconds < REQUEST_TIMEOUT_SECONDS:
+            return ""
+        return (
+            f"process=etcd does not answer, and is restarted after timeout_seconds={self._timeout_seconds:g}"
+        )
 
 
 class Watchdog:

@@ -1,0 +1,183 @@
+"""A change of membership never raises or lowers the quorum, and never touches a peer's identity."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.deployment.addresses import assign_addresses
+from fleetgrad.deployment.creation import move_replica
+from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.errors import FleetgradError
+from fleetgrad.server.supervisor import membership
+from fleetgrad.server.supervisor.markers import MarkerStore
+from fleetgrad.storage.etcd_client import MemberRecord
+from tests.cluster.harness import wait_until
+
+A, B, C, D, E = (f"replica-{index}" for index in range(5))
+
+
+class CrashError(Exception):
+    pass
+
+
+class EtcdMembership:
+    """Holds the members in memory, and ends its caller after `remaining_change_count` changes."""
+
+    def __init__(self, replica_count):
+        replicas = tuple(assign_addresses(list("abcde")[:replica_count], 7400, 1))
+        self.configs = {r.name: ReplicaConfig(r.name, "0.0.0.0", 1, replicas) for r in replicas}
+        self.members = {
+            index: MemberRecord(index, [membership.format_peer_url(replica)], replica.name)
+            for index, replica in enumerate(replicas)
+        }
+        self.voter_counts, self.remaining_change_count = set(), -1
+        self._new_ids = itertools.count(replica_count)
+
+    def _record_change(self):
+        self.voter_counts.add(sum(not member.is_learner for member in self.members.values()))
+        self.remaining_change_count -= 1
+        if self.remaining_change_count == 0:
+            raise CrashError
+
+    async def list_members(self):
+        return [replace(member) for member in self.members.values()]
+
+    async def add_learner(self, peer_url):
+        assert not any(m.is_learner or m.peer_urls == [peer_url] for m in self.members.values())
+        member_id = next(self._new_ids)
+        self.members[member_id] = MemberRecord(member_id, [peer_url], is_learner=True)
+        self._record_change()
+        return await self.list_members()
+
+    async def promote_learner(self, member_id):
+        self.members[member_id].is_learner = False
+        self._record_change()
+
+    async def remove_member(self, member_id):
+        del self.members[member_id]
+        self._record_change()
+
+    async def set_peer_url(self, member_id, peer_url):
+        self.members[member_id].peer_urls = [peer_url]
+        self._record_change()
+
+    async def rejoin_replica(self, name, change_count=-1):
+        self.remaining_change_count = change_count
+        with contextlib.suppress(CrashError):
+            await membership.Rejoiner(self.configs[name]).add_new_identity(self, [], [])
+            member_id = max(self.members)
+            self.members[member_id].name = name
+            while not await membership.adopt_identity(self, self.configs[name], member_id):
+                pass
+
+
+@settings(max_examples=200, deadline=None, derandomize=True)
+@given(st.sampled_from([3, 5]), st.lists(st.tuples(st.integers(0, 4), st.integers(1, 5)), max_size=8))
+@example(5, [(4, 3), (3, 4), (4, 3)])
+def test_crashes_at_any_steps_of_rejoins_keep_the_quorum_size(replica_count, crashes):
+    etcd = EtcdMembership(replica_count)
+    for index, change_count in crashes:
+        asyncio.run(etcd.rejoin_replica(f"replica-{index % replica_count}", change_count))
+    for name in etcd.configs:
+        asyncio.run(etcd.rejoin_replica(name))
+    assert etcd.voter_counts <= {replica_count - 1, replica_count}
+    assert sorted(member.name for member in etcd.members.values()) == list(etcd.configs)
+
+
+def test_peer_removes_the_sixth_voter_that_an_earlier_release_left():
+    etcd = EtcdMembership(5)
+    asyncio.run(etcd.rejoin_replica(E, 2))
+    asyncio.run(membership.remove_replaced_voter(etcd, etcd.configs[A]))
+    assert list(etcd.members) == [0, 1, 2, 3, 4, 5]
+    asyncio.run(etcd.promote_learner(5))
+    asyncio.run(membership.remove_replaced_voter(etcd, etcd.configs[A]))
+    assert list(etcd.members) == [0, 1, 2, 3, 5]
+
+
+def test_rejoin_keeps_a_peer_for_which_a_copy_published_this_name():
+    etcd = EtcdMembership(3)
+    etcd.members[1].name = C
+    expected_member = replace(etcd.members[1])
+    asyncio.run(etcd.rejoin_replica(C))
+    assert (list(etcd.members), etcd.members[1]) == ([0, 1, 3], expected_member)
+
+
+def test_only_a_stalled_rejoin_loses_its_turn(monkeypatch):
+    etcd = EtcdMembership(5)
+    asyncio.run(etcd.rejoin_replica(D, 2))
+    rejoiner = membership.Rejoiner(etcd.configs[E])
+
+    def add_identity(now, stalled_names):
+        monkeypatch.setattr(membership, "time", SimpleNamespace(monotonic=lambda: now))
+        return asyncio.run(rejoiner.add_new_identity(etcd, [A, B, C, D], stalled_names))
+
+    for now, stalled_names in ((0, [D]), (100, []), (109, [D])):
+        with pytest.raises(FleetgradError, match="another replica is rejoining"):
+            add_identity(now, stalled_names)
+    assert E in add_identity(111, [D])
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_block_level_copy_of_a_peer_rejoins_without_starting_its_member(cluster):
+    member_id = cluster.get_member_id(B)
+    cluster.kill_replicas(B, C)
+    cluster.wipe_disk(C)
+    shutil.copytree(cluster.configs[B].data_path, cluster.configs[C].data_path)
+    copy_config = replace(cluster.configs[C], name=B)
+    MarkerStore(copy_config).save_marker(MarkerStore(cluster.configs[B]).load_marker())
+    cluster.start_replicas(B, C)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) == member_id
+    assert "action=resume" not in (cluster.layout.directory / C / "replica.log").read_text()
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_swapped_volumes_do_not_vote_and_can_be_swapped_back(cluster, tmp_path):
+    def swap_volumes():
+        cluster.kill_replicas(B, C)
+        detached_path = cluster.configs[B].data_path.rename(tmp_path / "detached")
+        cluster.configs[C].data_path.rename(cluster.configs[B].data_path)
+        detached_path.rename(cluster.configs[C].data_path)
+        cluster.start_replicas(B, C)
+
+    member_ids = [cluster.get_member_id(name) for name in cluster.names]
+    swap_volumes()
+    for name, owner_name in ((B, C), (C, B)):
+        report = cluster.wait_for_report(name, lambda r: r.archive and len(r.peer_disk_ids) == 2)
+        assert f"belongs to {owner_name}" in report.detail
+    swap_volumes()
+    cluster.assert_recovered()
+    assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_new_machine_does_not_retire_the_old_one_while_the_quorum_needs_it(cluster, tmp_path):
+    shutil.copytree(cluster.layout.directory, tmp_path / "moved", ignore=shutil.ignore_patterns("data"))
+    move_replica(replace(cluster.layout, directory=tmp_path / "moved"), C, "127.0.0.2")
+    cluster.stop_replicas(A, B)
+    for name in (A, B):
+        shutil.copy(tmp_path / "moved" / name / "replica.toml", cluster.config_paths[name])
+    cluster.start_replicas(A, B)
+    cluster.wait_until_ready()
+    cluster.stop_replicas(B)
+    cluster.commit_entries(1, [A])
+    with contextlib.ExitStack() as stack:
+        moved = stack.push(LocalCluster(tmp_path / "moved", storage_only=True))
+        moved.start_replica(C)
+        wait_until(lambda: (r := moved.fetch_reports().get(C)) and f"a quorum without {C}" in r.detail)
+        cluster.commit_entries(1, [A])
+        cluster.start_replica(B)
+        moved.wait_until_ready()
+        cluster.stop_replicas(B, C)
+        cluster.commit_entries(1, [A])
