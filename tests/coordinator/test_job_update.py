@@ -3,10 +3,14 @@
 import asyncio
 import math
 
+import gymnasium
 import msgspec
+import numpy as np
 import pytest
+import safetensors.numpy
 from msgspec.structs import replace
 
+from fleetgrad.cli import policy
 from fleetgrad.config.environment import EnvironmentConfig, SimulatorConfig
 from fleetgrad.coordinator.entries import JobUpdate, decode_entry, hash_job
 from fleetgrad.coordinator.genesis import create_genesis_entry
@@ -18,8 +22,8 @@ from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.service import AdminService
 from tests.coordinator.harness import Coordinator
-from tests.coordinator.job_harness import TANK_JOB, Tank, create_file_job, write_tariff
-from tests.coordinator.test_job import create_archive, list_audit, update_job
+from tests.coordinator.job_harness import TANK_JOB, Tank, create_file_job, read_constant, write_tariff
+from tests.coordinator.test_job import create_archive, list_audit, load_committed_job, update_job
 from tests.server.operator_harness import ArchiveCluster
 
 FOREIGN_ENVIRONMENT = EnvironmentConfig(name="shutil:copyfile", options={"src": "key", "dst": "copy"})
@@ -133,3 +137,66 @@ def test_outdated_settings_are_refused_after_an_update_back_to_the_provisioned_o
     coordinator.close_round()
     codes = [client.query(submission).code for client, submission in pairs]
     assert codes == [OutcomeCode.STALE] + [OutcomeCode.APPLIED] * 3
+
+
+class Room(Tank):
+    """The sun rises smoothly after step 30, so a change of its gain makes no jump."""
+
+    def __init__(self, is_discrete=False, observation_key=None):
+        super().__init__()
+        self.solar_gain, self.observation_key = read_constant("SOLAR_GAIN", 1), observation_key
+        if is_discrete:
+            self.action_space = gymnasium.spaces.Discrete(2)
+        if observation_key:
+            self.observation_space = gymnasium.spaces.Dict({observation_key: self.observation_space})
+
+    def wrap_observation(self, observation, *values):
+        return {self.observation_key: observation} if self.observation_key else observation, *values
+
+    def reset(self, *, seed=None, options=None):
+        return self.wrap_observation(*super().reset(seed=seed))
+
+    def step(self, action):
+        self.level += self.solar_gain * 1e-5 * max(self.step_count - 30, 0) ** 2
+        return self.wrap_observation(*super().step(np.ravel(action)))
+
+
+def create_room_job(**options):
+    return replace(TANK_JOB, environment=EnvironmentConfig(f"{__name__}:Room", options=options, horizon=200))
+
+
+@pytest.mark.parametrize("is_discrete", [False, True])
+def test_smooth_change_of_a_stable_environment_is_detected(monkeypatch, is_discrete):
+    archive = create_archive(job := create_room_job(is_discrete=is_discrete))
+    monkeypatch.setenv("TANK_SOLAR_GAIN", "4")
+    with pytest.raises(InputError, match="environment mismatch"):
+        load_committed_job(archive)
+    update_job(archive, job)
+    assert list_audit(archive)[0].details == "environment code; test"
+
+
+def test_update_refuses_other_observation_keys():
+    archive = create_archive(create_room_job(observation_key="price"))
+    with pytest.raises(InputError, match="cannot change observation_keys"):
+        update_job(archive, create_room_job(observation_key="tariff"))
+
+
+def test_update_refuses_another_file_of_initial_weights(tmp_path):
+    archive = create_archive(job := create_file_job(tmp_path / "inputs"))
+    other_job = create_file_job(tmp_path / "copy")
+    update_job(archive, other_job)
+    tensors = safetensors.numpy.load_file(job.policy.initial_weights)
+    safetensors.numpy.save_file(
+        {name: 2 * values for name, values in tensors.items()}, job.policy.initial_weights
+    )
+    with pytest.raises(InputError, match=r"initial_weights=.* has digest"):
+        update_job(archive, job)
+
+
+def test_export_states_the_job_of_its_version(tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    job = read_job(cluster.archive).config
+    update_job(cluster.archive, replace(job, policy=replace(job.policy, action_std=0.4)))
+    update_job(cluster.archive, job)
+    actual = [policy._fetch_policy(cluster.operators[0], version).spec.action_std for version in range(3)]
+    assert actual == [cluster.archive.state.spec.action_std, 0.4, cluster.archive.state.spec.action_std]

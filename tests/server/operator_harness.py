@@ -61,7 +61,8 @@ class ArchiveCluster:
         if isinstance(request, api.GetServerKey):
             return documents.ServerKey(self.public_key, b"", "")
         if isinstance(request, api.GetStatus):
-            return SimpleNamespace(replicas=[SimpleNamespace(name="replica-0", release=__version__)])
+            replicas = [SimpleNamespace(name="replica-0", release=__version__)]
+            return SimpleNamespace(replicas=replicas, job_index=self.archive.state.job_index)
         return (answer_log_query if isinstance(request, api.LogQuery) else query_devices)(
             self.archive, request
         )

@@ -7,6 +7,7 @@ import pytest
 from fleetgrad.coordinator.rollout import MAX_LABEL_SHARE_COUNT, change_rollout, find_share
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
+from tests.server import operator_harness
 from tests.server.operator_harness import ArchiveCluster
 
 OPPOSITE_COMMANDS = [
@@ -89,3 +90,16 @@ def test_exclusions_do_not_count_toward_the_limit_of_label_shares():
         raised = change_rollout(rollout, 0.5, labels, False, "")
         assert find_share(raised, labels).fraction == 0.5
         assert find_share(raised, labels | {"customer": "1"}).fraction == 0
+
+
+def test_label_is_selected_as_the_file_spelled_it(cluster):
+    cluster.run_command("agents", "enrol", cluster.write_devices({"c": "Zu\u0308rich"}))
+    assert [d["name"] for d in cluster.run_command("agents", "list", "--label", "Site=Zu\u0308rich")] == ["c"]
+
+
+def test_label_shares_are_not_rewritten_by_a_replica_of_release_0_5(cluster, monkeypatch):
+    cluster.run_command("rollout", "set", "0.5", "--label", "site=north")
+    monkeypatch.setattr(operator_harness, "__version__", "0.5.0")
+    cluster.run_command("rollout", "set", "0", "--label", "site=south")
+    with pytest.raises(InputError, match=r"runs release 0\.5\.0"):
+        cluster.run_command("rollout", "set", "0.5", "--label", "site=south")

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import random
+import time
 
 import msgspec
 import numpy as np
 import pytest
 
 from fleetgrad.coordinator.entries import Enrolment, Rollback, Rollout, Step
+from fleetgrad.deployment import creation
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.server.admin import api
@@ -38,6 +40,8 @@ def downgrade_receipts(cluster, version_errors={}):  # noqa: B006
         fields.pop("reuses_keys", None)
         fields["version"] += version_errors.get(fields["head_index"], 0)
         fields["rollout_unix_time"] *= bool(fields["rollout"])
+        if fields["rollout"]:
+            fields["rollout"][1] = b""  # the key
         path.unlink()
         stem = f"{path.stem.rpartition('-')[0]}-{os.urandom(4).hex()}"
         path.with_stem(stem).write_bytes(msgspec.msgpack.encode(fields))
@@ -159,7 +163,7 @@ def deny_listing(path, monkeypatch):
     [
         (deny_listing, "cannot list the receipts in"),
         (lambda path, _: path.write_bytes(path.read_bytes().replace(b"\xa1a", b"\xa1b")), "checksum"),
-        (lambda path, _: path.rename(path.with_name("0" + path.name)), "has prefix="),
+        (lambda path, _: path.rename(path.with_name("0" + path.name)), "lacks prefix="),
     ],
 )
 def test_unreadable_receipt_fails_the_restore(cluster, monkeypatch, damage, message):
@@ -235,9 +239,9 @@ def test_receipts_of_an_incomplete_restore_undo_nothing_in_a_complete_one(cluste
     assert cluster.read_state() == (devices, exclusions)
 
 
-def change_weights(cluster):
+def change_weights(cluster, deltas=None):
     state = cluster.archive.state
-    deltas = {0: np.ones(state.spec.block_size, np.int32)}
+    deltas = deltas or {0: np.ones(state.spec.block_size, np.int32)}
     digest = cluster.archive.get_coefficients(state.version).add_deltas(deltas).digest
     cluster.append_body(Rollback(0, Step(state.version + 1, encode_update(deltas), digest)))
     return state.version + 1
@@ -281,3 +285,26 @@ def test_repeated_changes_keep_their_order_and_times(cluster):
     expected = list_changes()
     cluster.restore_backup(backup_directory)
     assert list_changes()[1:] == expected
+
+
+def test_first_rollout_of_a_cluster_keeps_its_key(tmp_path, monkeypatch):
+    monkeypatch.setattr(creation, "create_rollout", lambda fraction: None)  # as in release 0.4.0
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    backup_directory = cluster.create_backup()
+    cluster.run_command("rollout", "set", "0.5")
+    expected_key, unix_time = cluster.archive.state.rollout.key, time.time()
+    cluster.restore_backup(backup_directory)
+    assert cluster.archive.state.rollout.key == expected_key
+    downgrade_receipts(cluster)
+    cluster.restore_backup(backup_directory)
+    entries = [e for e in cluster.archive.iterate_admin_entries() if isinstance(e.body, Rollout)]
+    assert min(entry.unix_time for entry in entries) > unix_time
+
+
+def test_later_receipt_under_a_replaced_server_key_fails_the_restore(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.restore_backup(backup_directory, "--replace-server-key")
+    cluster.run_command("agents", "revoke", "a")
+    cluster.restore_backup(cluster.create_backup("replaced"))
+    with pytest.raises(InputError, match="the server key was replaced"):
+        cluster.restore_backup(backup_directory)

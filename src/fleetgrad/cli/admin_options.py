@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import unicodedata
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
@@ -9,8 +10,10 @@ from typing import Annotated, Any
 import typer
 
 from fleetgrad.config.replica import ReplicaEndpoints
+from fleetgrad.config.tables import normalize_name
 from fleetgrad.deployment.addresses import plan_addresses, split_hosts
 from fleetgrad.errors import InputError
+from fleetgrad.server.admin_client import AdminClient
 
 DEFAULT_DIRECTORY = Path("fleetgrad-cluster")
 MAX_NUMBER = 2**63 - 1
@@ -66,3 +69,13 @@ def parse_assignments(texts: list[str] | None) -> dict[str, str]:
         if assignments.setdefault(key, value) != value:
             raise InputError(f"key={key!r} has two values: {assignments[key]!r} and {value!r}")
     return assignments
+
+
+def parse_labels(texts: list[str] | None, client: AdminClient) -> dict[str, str]:
+    """Normalize each label as `agents enrol` does, unless a device has exactly that label."""
+    labels: dict[str, str] = {}
+    for key, value in parse_assignments(texts).items():
+        label, normalized_label = {key: value}, {normalize_name(key): unicodedata.normalize("NFC", value)}
+        is_exact = label == normalized_label or any(client.iterate_devices(label, page_size=1))
+        labels |= label if is_exact else normalized_label
+    return labels

@@ -14,7 +14,7 @@ from fleetgrad.cli.admin_options import (
     DirectoryOption,
     LimitOption,
     ReasonOption,
-    parse_assignments,
+    parse_labels,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.tables import read_table
@@ -92,9 +92,8 @@ def list_devices(
 ) -> None:
     """List devices in order of enrolment. --json adds their keys."""
     page_size = min(limit + 1, MAX_PAGE_SIZE)
-    devices = AdminClient(directory).iterate_devices(
-        parse_assignments(label), revoked, page_size, quarantined
-    )
+    client = AdminClient(directory)
+    devices = client.iterate_devices(parse_labels(label, client), revoked, page_size, quarantined)
     page = list(islice(devices, limit))
     rows = [
         {"name": d.name, "is_revoked": d.is_revoked, "is_quarantined": d.is_quarantined, "labels": d.labels}
@@ -153,7 +152,7 @@ def _select_devices(
     if sum(map(bool, (names, label, file))) != 1:
         raise InputError("select devices in exactly one way: by names, by --label or by --file")
     if label:
-        devices = {device.name: device for device in client.iterate_devices(parse_assignments(label))}
+        devices = {device.name: device for device in client.iterate_devices(parse_labels(label, client))}
     else:
         names = read_table(file, ["name"]).columns["name"] if file else names or []
         devices = client.find_devices(names)

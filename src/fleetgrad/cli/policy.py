@@ -56,8 +56,9 @@ def _fetch_policy(cluster_directory: Path, version: int | None) -> _LoadedPolicy
     client = AdminClient(cluster_directory)
     job, spec = client.read_job(), client.get_job().spec
     version, coefficients = client.get_coefficients(version)
-    inputs = job.inputs or load_job(job, spec).inputs
-    parameters = load_basis(inputs, spec).reconstruct(coefficients)
+    inputs = client.read_version_job(version).inputs or job.inputs or load_job(job, spec).inputs
+    basis = load_basis(inputs, spec)
+    spec, parameters = basis.spec, basis.reconstruct(coefficients)
     return _LoadedPolicy(inputs, lambda: load_job(job, spec).task, spec, parameters, {"version": version})
 
 

@@ -8,7 +8,7 @@ import msgspec
 import safetensors.numpy
 import typer
 
-from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_assignments
+from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_labels
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
 from fleetgrad.coordinator.rollout import format_labels
@@ -58,8 +58,8 @@ def set_rollout(
     as_json: JsonOption = False,
 ) -> None:
     """Commit the share of devices that acts on the policy. The others are the control group."""
-    client, labels = AdminClient(directory), parse_assignments(label)
-    read_index = client.get_read_index()
+    client = AdminClient(directory)
+    read_index, labels = client.get_read_index(), parse_labels(label, client)
     if labels and next(client.iterate_devices(labels, page_size=1), None) is None:
         raise InputError(f"no device has the labels {format_labels(labels)}")
     result = client.set_rollout(fraction, labels, keeps_label_shares, reason, read_index=read_index)

@@ -29,6 +29,7 @@ _FIXED_PREFIXES = (
     "initial_weights",
     "observation_scaling",
     "environment.observation_",
+    "observation_keys",
 )
 """Devices are provisioned with these. `policy.action_std` is the exception, since replies carry it."""
 GRADIENT_NEUTRAL_PREFIXES = ("learning.", "environment.simulator")
@@ -52,6 +53,10 @@ class JobInputs(msgspec.Struct, frozen=True):
     """Of each parsed input, by its name."""
     nameplates: bytes = b""
     """The fields of the operator's `Nameplate` as safetensors, or empty."""
+    has_error_growth: bool = True
+    """From `detect_error_growth`."""
+    observation_keys: list[str] | None = None
+    """Of a Gymnasium observation space, in the order of flattening. None before release 0.7.0."""
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -164,13 +169,16 @@ def list_job_changes(old: Job, new: Job) -> list[str]:
         if old_values.get(name) != new_values.get(name)
         or (name.startswith(_OPTION_PREFIXES) and (name in old_values) != (name in new_values))
     ]
+    old_keys, new_keys = (job.inputs.observation_keys if job.inputs else None for job in (old, new))
+    if None not in (old_keys, new_keys) and old_keys != new_keys:
+        changes.append(f"observation_keys: {old_keys} -> {new_keys}")
     is_unexplained = all(change.startswith((*GRADIENT_NEUTRAL_PREFIXES, "policy.")) for change in changes)
     if is_unexplained and old.inputs and new.inputs:
         if old.inputs.probe and new.inputs.probe:
             probes = [decode_probe(old.inputs.probe), decode_probe(new.inputs.probe)]
             if any(change.startswith("environment.") for change in changes):
                 probes = list(map(omit_simulator, probes))
-            is_changed = bool(find_probe_difference(*probes))
+            is_changed = bool(find_probe_difference(probes[0], probes[1], new.inputs.has_error_growth))
         else:  # Buildings are reproducible, so they lack a probe only if `_decode_job` removed it.
             is_changed = old.inputs.probe != new.inputs.probe and new.config.environment.name != BUILDINGS
         changes += ["environment code"] * is_changed

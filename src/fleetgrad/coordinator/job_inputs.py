@@ -29,7 +29,7 @@ from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.factory import create_task
-from fleetgrad.envs.probe import find_probe_difference, run_probe
+from fleetgrad.envs.probe import detect_error_growth, find_probe_difference, run_probe
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.observations import ALL_YEAR_OBSERVATION_SCHEMA
@@ -126,6 +126,8 @@ def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, ba
         probe=b"" if difference else encode_probe(probe),
         digests=_compute_digests(encoded_calendar, task, spec),
         nameplates=_encode_nameplates(task),
+        has_error_growth=detect_error_growth(task),
+        observation_keys=getattr(task, "observation_keys", None),
     )
     return LoadedJob(config, inputs, task, basis)
 
@@ -173,7 +175,11 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
             "this scenario, or set environment.heating=false to train without heating"
         )
     _check_dimensions(config, task, spec)
-    if current.inputs is None:
+    # The committed path is not read again, since the log holds its weights.
+    if current.inputs is None or config.policy.initial_weights not in (
+        "",
+        current.config.policy.initial_weights,
+    ):
         basis = create_basis(config.policy, task)
         if basis.spec.initial_weights_digest != spec.initial_weights_digest:
             raise InputError(
@@ -231,6 +237,10 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
     for actual, expected in zip(*map(list_scaling, schemas), strict=True):
         if actual[0] != expected[0] or not np.allclose(actual[1:], expected[1:], rtol=1e-6, atol=0):
             raise EnvironmentMismatchError(config, f"(name, offset, scale)={actual}, expected {expected}")
-    if inputs.probe and (difference := find_probe_difference(decode_probe(inputs.probe), run_probe(task))):
-        raise EnvironmentMismatchError(config, difference)
+    if inputs.probe:
+        probes = decode_probe(inputs.probe), run_probe(task)
+        if find_probe_difference(*probes, has_error_growth=False) and (
+            difference := find_probe_difference(*probes, detect_error_growth(task))
+        ):
+            raise EnvironmentMismatchError(config, difference)
     return LoadedJob(config, inputs, task, load_basis(inputs, spec))

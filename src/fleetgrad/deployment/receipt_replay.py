@@ -90,7 +90,7 @@ class _Replayer:
             self.enrolled_names.update(device.name for device in changes)
 
     def _set_rollout(self, rollout: Rollout, unix_time: float) -> None:
-        key = (self._archive.state.rollout or create_rollout(1.0)).key
+        key = (self._archive.state.rollout or rollout).key or create_rollout(1.0).key
         append_body(self._archive, replace(rollout, key=key), unix_time)
         seen_labels = [share.labels for share in rollout.label_shares]
         self._unseen_exclusions = [labels for labels in self._unseen_exclusions if labels not in seen_labels]
@@ -149,6 +149,8 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
     receipts = [receipt for epoch in epochs for receipt in epoch]
     # Times must not decrease for `rollout report`, so a receipt without one takes that of its successor.
     unix_times, min_unix_time = [unix_time], archive.entries.read_entry(archive.head_index).unix_time
+    if not archive.state.rollout and any(r.rollout and not r.rollout.key for r in receipts):
+        min_unix_time = unix_time  # a new key selects other devices, which did not act at those times
     for receipt in reversed(receipts):
         unix_times.append(min(max(receipt.unix_time or unix_time, min_unix_time), unix_times[-1]))
     replayer, unapplied_changes = _Replayer(archive, receipts), []

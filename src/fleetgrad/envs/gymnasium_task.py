@@ -159,6 +159,7 @@ class GymnasiumTask:
         if not isinstance(flat_space, spaces.Box):
             raise InputError(f"environment {self.name!r}: observation_space={flat_space} has no fixed size")
         self.observation_names = tuple(f"observation_{index}" for index in range(flat_space.low.size))
+        self.observation_keys = _list_keys(sample.observation_space)
         self.flatten_observation: Callable[[Any], Any] = (
             np.ravel
             if isinstance(sample.observation_space, spaces.Box)
@@ -277,6 +278,13 @@ class GymnasiumTask:
     ) -> dict[str, FloatArray]:
         action = self._best_constant_action
         return {"thermostat": self._run_constant_action(action, "evaluation", member_indexes, episode_seeds)}
+
+
+def _list_keys(space: spaces.Space[Any]) -> list[str]:
+    """Return the keys of every `Dict` in `space`, in the order of flattening."""
+    if isinstance(space, spaces.Dict):
+        return [name for key, child in space.items() for name in (str(key), *_list_keys(child))]
+    return [name for child in space for name in _list_keys(child)] if isinstance(space, spaces.Tuple) else []
 
 
 def _choose_options(ranges: Ranges, fractions: list[float]) -> dict[str, float]:

@@ -23,6 +23,8 @@ _TOLERANCE = 1e-4
 _STRICT_STEP_COUNT = 16
 _MAX_ERROR_GROWTH = 100.0
 """Chaotic dynamics amplify rounding errors. After the strict steps, only a faster growth is a difference."""
+_MAX_STABLE_GROWTH = {"continuous": 100.0, "discrete": 2.0}
+"""Another discrete action is a large change, which cannot grow much even in a chaotic system."""
 
 
 def _draw_fractions(seed: int, *shape: int) -> FloatArray:
@@ -31,13 +33,15 @@ def _draw_fractions(seed: int, *shape: int) -> FloatArray:
     return fractions
 
 
-def _probe_population(task: Task, population: Population) -> FloatArray:
+def _probe_population(task: Task, population: Population, is_perturbed: bool = False) -> FloatArray:
     step_count = min(task.horizon, _MAX_STEP_COUNT)
     indexes = np.arange(min(_STEPS_PER_POPULATION // step_count, _MAX_EPISODE_COUNT))
     weights = 1 + _draw_fractions(0, len(task.observation_names))
     fractions = _draw_fractions(1, step_count, len(indexes), task.action_size)
     is_discrete = task.action_kind == "discrete"
     actions = (fractions[..., 0] * task.action_size).astype(np.int64) if is_discrete else 2 * fractions - 1
+    if is_perturbed:
+        actions[0] = (actions[0] + 1) % task.action_size if is_discrete else 0.999 * actions[0]
     episodes = task.start_episodes(population, indexes, indexes)
     values = np.zeros((step_count, len(indexes), len(_QUANTITY_NAMES)), np.float32)
     finished = np.zeros(len(indexes), np.bool_)
@@ -56,6 +60,13 @@ def run_probe(task: Task) -> FloatArray:
     return np.nan_to_num(values, posinf=0, neginf=0)
 
 
+def detect_error_growth(task: Task) -> bool:
+    """Return whether a change of the first action grows over an episode, as a rounding error then would."""
+    runs = [_probe_population(task, "fleet", is_perturbed)[..., 0] for is_perturbed in (False, True)]
+    errors = np.abs(np.subtract(*np.nan_to_num(runs, posinf=0, neginf=0)))
+    return bool(errors.max() > _MAX_STABLE_GROWTH[task.action_kind] * errors[:3].max())
+
+
 def omit_simulator(probe: FloatArray) -> FloatArray:
     """Return a copy of `probe` with zeros for the simulator's population."""
     probe = probe.copy()
@@ -63,14 +74,14 @@ def omit_simulator(probe: FloatArray) -> FloatArray:
     return probe
 
 
-def find_probe_difference(expected: FloatArray, actual: FloatArray) -> str:
+def find_probe_difference(expected: FloatArray, actual: FloatArray, has_error_growth: bool = True) -> str:
     """Describe the first difference that rounding cannot explain, or return an empty string."""
     if expected.shape != actual.shape:
         return f"the horizon gives step_count={actual.shape[1]}, expected {expected.shape[1]}"
     magnitudes = np.abs(expected).max(axis=(0, 1, 2))
     errors = np.abs(actual - expected.astype(np.float64)) / np.where(magnitudes > 0, magnitudes, 1)
     earlier_errors = np.roll(np.maximum.accumulate(errors.max(axis=3, keepdims=True), axis=1), 1, axis=1)
-    earlier_errors[:, :_STRICT_STEP_COUNT] = 0
+    earlier_errors[:, : _STRICT_STEP_COUNT if has_error_growth else None] = 0
     for index in map(tuple, np.argwhere(errors > np.maximum(_TOLERANCE, _MAX_ERROR_GROWTH * earlier_errors))):
         population_index, step_index, episode_index, quantity_index = index
         return (

@@ -29,7 +29,7 @@ from fleetgrad.server.admin.changes.devices import (
     index_devices,
     is_simulated_name,
 )
-from fleetgrad.server.admin.changes.releases import check_releases, is_request_supported
+from fleetgrad.server.admin.changes.releases import MIN_RELEASES, check_releases, is_release_before
 from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.client.receipts import (
     RECEIPTS_DIRECTORY,
@@ -164,6 +164,17 @@ class AdminClient:
             self._read_entry, self.get_status().job_index if job_index is None else job_index
         )
 
+    def read_version_job(self, version: int) -> jobs.Job:
+        """Return the job under which `version` was committed."""
+        max_index, job_index = self.get_version(version).entry_index, self.get_status().job_index
+        while job_index > max_index:
+            entries = self.list_admin_entries(api.MAX_PAGE_SIZE, max_index)
+            for entry in entries:
+                if entry.action in ("create", "update"):
+                    return self.read_job(entry.index)
+            max_index = entries[-1].index - 1
+        return self.read_job(job_index)
+
     def update_job(self, job: jobs.Job, parent_job_index: int, reason: str = "") -> WriteResult:
         """Replace the job at `parent_job_index` with the result of `capture_job_update`."""
         status = self.get_status()  # a replica with an earlier release may serve the writes
@@ -187,11 +198,14 @@ class AdminClient:
         if not 0 <= fraction <= 1:
             raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
         write_id = self._create_write_id(read_index)
+        if fraction and any(not share.fraction for share in self.get_rollout().label_shares):
+            # The replica computes the shares, and release 0.5.0 drops the exceptions to an exclusion.
+            check_releases(api.SetRollout, {r.name: r.release for r in self.get_status().replicas}, "0.6.0")
         with self._open_receipt_writer() as save_receipt:
             request = api.SetRollout(write_id, fraction, dict(labels), keeps_label_shares, reason)
             result = self.send_request(request, WriteResult)
             rollout = result.rollout or self._read_entry(result.head_index).body
-            save_receipt(_create_receipt(result, rollout=msgspec.structs.replace(rollout, key=b"")))
+            save_receipt(_create_receipt(result, rollout=rollout))
         return result
 
     def read_rollout_entries(self) -> list[Entry]:
@@ -326,7 +340,8 @@ class AdminClient:
     def _check_enrolment(
         self, batches: list[list[Device]], write_id: api.WriteId, switches: tuple[bool, bool]
     ) -> None:
-        if not all(is_request_supported(api.CheckEnrolment, r.release) for r in self.get_status().replicas):
+        min_release = MIN_RELEASES[api.CheckEnrolment]
+        if any(is_release_before(r.release, min_release) for r in self.get_status().replicas):
             return
         devices_by_kind = {is_simulated_name(device.name): device for device in chain.from_iterable(batches)}
         mixed_batches = [list(devices_by_kind.values())] if len(devices_by_kind) > 1 else []

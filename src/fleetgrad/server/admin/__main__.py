@@ -9,6 +9,7 @@ from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.release_record import ReleaseRecord
 from fleetgrad.server.admin.job_migration import migrate_job_inputs
 from fleetgrad.server.admin.monitoring.device_reports import COLLECTION_TIMEOUT_SECONDS, DeviceReports
 from fleetgrad.server.admin.monitoring.monitor import Monitor, derive_metrics_token
@@ -49,7 +50,10 @@ async def serve_admin(config: ReplicaConfig) -> None:
         )
         monitor = Monitor(config, follower, reader, log, collector, reports)
         server_private_key = load_server_private_key(config)
-        service = AdminService(follower, reader, log, monitor, server_private_key, reports)
+        releases = ReleaseRecord(
+            config.data_path / "releases.json", partial(monitor.collect_status, has_quorum=False)
+        )
+        service = AdminService(follower, reader, log, monitor, server_private_key, reports, releases)
         public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
         archiver_url = config.format_local_url(address.archiver_port)
         admin_routes = [
@@ -68,7 +72,11 @@ async def serve_admin(config: ReplicaConfig) -> None:
         ):
             migration = migrate_job_inputs(config.name, follower, monitor, service)
             await asyncio.gather(
-                send_heartbeats(), follower.poll_archive(0.02), reports.follow_reports(), migration
+                send_heartbeats(),
+                follower.poll_archive(0.02),
+                reports.follow_reports(),
+                releases.poll_releases(),
+                migration,
             )
 
 

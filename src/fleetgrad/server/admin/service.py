@@ -12,7 +12,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.changes.key_history import KeyHistory
-from fleetgrad.server.admin.changes.releases import MIN_RELEASES, check_releases
+from fleetgrad.server.admin.changes.release_record import ReleaseRecord
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.admin.monitoring.monitor import Monitor, derive_metrics_token
@@ -45,6 +45,7 @@ class AdminService:
         monitor: Monitor,
         server_private_key: bytes,
         reports: DeviceReports,
+        releases: ReleaseRecord,
     ) -> None:
         self._follower = follower
         self._reader = reader
@@ -54,7 +55,7 @@ class AdminService:
         self._reports = reports
         self._write_lock = asyncio.Lock()
         self._key_history = KeyHistory()
-        self._releases: dict[str, str] = {}
+        self._releases = releases
 
     async def serve_request(self, http_request: web.Request) -> web.Response:
         try:
@@ -121,15 +122,8 @@ class AdminService:
         ):
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _check_releases(self, request: api.WriteRequest) -> None:
-        """A replica that does not answer is taken to run the release that it last reported."""
-        if type(request) in MIN_RELEASES:
-            replicas = (await self._monitor.collect_status(has_quorum=False)).replicas
-            self._releases |= {replica.name: replica.release for replica in replicas if replica.release}
-            check_releases(type(request), self._releases)
-
     async def commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
-        await self._check_releases(request)
+        await self._releases.check_request(request)
         await self._synchronize_archive()
         plan = None
         with contextlib.suppress(TimeoutError):

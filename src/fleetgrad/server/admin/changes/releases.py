@@ -23,16 +23,19 @@ def _parse_release(release: str) -> list[int]:
     return [int(number) for number in re.findall(r"\d+", release)[:2]]
 
 
-def is_request_supported(request_type: type[api.WriteRequest], release: str) -> bool:
-    """`release` is empty if it is unknown."""
-    return not release or _parse_release(release) >= _parse_release(MIN_RELEASES.get(request_type, ""))
+def is_release_before(release: str, min_release: str) -> bool:
+    """Return False if `release` is empty, which means unknown."""
+    return bool(release) and _parse_release(release) < _parse_release(min_release)
 
 
-def check_releases(request_type: type[api.WriteRequest], releases: Mapping[str, str]) -> None:
-    """`releases` has each replica's release by its name."""
+def check_releases(
+    request_type: type[api.WriteRequest], releases: Mapping[str, str], min_release: str = ""
+) -> None:
+    """`releases` has each replica's release by its name. `min_release` replaces that of `request_type`."""
+    min_release = min_release or MIN_RELEASES.get(request_type, "")
     for name, release in releases.items():
-        if not is_request_supported(request_type, release):
+        if is_release_before(release, min_release):
             raise InputError(
-                f"{name} runs release {release}, and this command needs {MIN_RELEASES[request_type]}; "
+                f"{name} runs release {release}, and this command needs {min_release}; "
                 "upgrade every replica first"
             )

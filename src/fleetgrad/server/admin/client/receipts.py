@@ -1,6 +1,6 @@
 """The administrator's copy of each rollback, device change and rollout change, which outlives the cluster.
 
-A restore applies the receipts that are newer than its backup. They hold no secret.
+A restore applies the receipts that are newer than its backup. They hold no credential.
 """
 
 import contextlib
@@ -40,7 +40,7 @@ class Receipt(msgspec.Struct, frozen=True):
     is_release: bool = False
     """True if `quarantine_names` were released."""
     rollout: Rollout | None = None
-    """Every share after the change, without the key."""
+    """Every share after the change. Its key is empty before release 0.7.0."""
     rollback_source_version: int | None = None
 
 
@@ -91,16 +91,19 @@ def read_receipts(directory: Path, server_public_key: bytes) -> tuple[dict[Path,
     paths = [Path(parent, name) for parent, _, names in tree for name in names]
     failures = [f"cannot list the receipts in {error.filename}: {error.strerror}" for error in errors]
     failures += [f"{path} is not a directory" for path in paths if path.name == RECEIPTS_DIRECTORY]
-    prefix, receipts = _get_cluster_prefix(server_public_key), {}
-    own_paths = [path for path in paths if path.match(f"{prefix}-*.msgpack")]
-    if not own_paths and any(path.match("*-*-*.msgpack") for path in paths):
-        failures.append(
-            f"no receipt in {directory} has prefix={prefix}, so they are another cluster's, "
-            "or the server key was replaced or is damaged"
-        )
-    for path in own_paths:
+    receipts = {}
+    for path in paths:
         try:
-            receipts[path] = _read_receipt(path)
+            if path.match("*-*-*.msgpack"):
+                receipts[path] = _read_receipt(path)
         except (OSError, ValueError) as error:
             failures.append(f"cannot read the receipt {path}: {error}")
-    return receipts, failures
+    prefix = _get_cluster_prefix(server_public_key)
+    own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(f"{prefix}-")}
+    last_path = max(receipts, key=lambda path: (receipts[path].version, path in own_receipts), default=None)
+    if last_path and last_path not in own_receipts:
+        failures.append(
+            f"the newest receipt {last_path} lacks prefix={prefix}, so it is another cluster's, "
+            "or the server key was replaced or is damaged"
+        )
+    return own_receipts, failures

@@ -1,0 +1,13 @@
+# tools-9: Small wrong answers
+
+Found by the model tester of the `tools` area. (c) An update with other `initial_weights` exited with 0. (d) An export stated the first
+`action_std`. (e) `--label Region=north` missed the column `Region`.
+
+**Cause.** (c) The path was not compared. (d) The provisioned specification was exported. (e) Only enrolment normalized labels.
+
+**Fix.** (c) Another path is read, and must have the same digest. (d) An export uses its version's job. (e) `--label` is normalized, unless
+a device has the exact spelling.
+
+**Test.** tests/coordinator/test_job_update.py and tests/server/test_operator_writes.py
+
+**Cost.** None.
