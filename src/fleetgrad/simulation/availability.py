@@ -149,9 +149,9 @@ class ValidatedAvailability:
                 yield max(start, 0.0), end
 
 
-def create_availability_model(config: FleetConfig) -> AvailabilityModel:
-    """Return the model of the controllers that are not always online."""
-    intermittent_count = config.enrolled_count - config.adversary_count
+def create_availability_model(config: FleetConfig, always_online_count: int = 0) -> AvailabilityModel:
+    """Return the model of the other controllers. `always_online_count` is at least the adversary count."""
+    intermittent_count = config.enrolled_count - max(always_online_count, config.adversary_count)
     online_fraction = (config.online_count - config.adversary_count) / intermittent_count
     built_ins: dict[str, Callable[..., AvailabilityModel]] = {
         "churn": Churn,

@@ -34,7 +34,8 @@ class BroadcastNetwork:
         self._message_bytes = 4 * trainer.basis.spec.parameter_count
         self._arrivals: defaultdict[int, list[GradientJob]] = defaultdict(list)
         self._members: list[_MemberLink] = []
-        availability, links = create_availability_model(fleet), create_fleet_links(fleet, trainer.task)
+        availability = create_availability_model(fleet, trainer.always_online_count)
+        links = create_fleet_links(fleet, trainer.task)
         end_time = iteration_count * iteration_seconds
         sessions = []
         labels = trainer.task.get_member_labels("fleet", np.arange(fleet.enrolled_count))

@@ -79,7 +79,11 @@ class Trainer:
         self._attacks = create_attacks(scenario.fleet)
         self._attack_setting = f"fleet.attack={scenario.fleet.attack!r}"
         self._attack_tasks = self._wrap_attack_tasks()
-        self._adversary_count = scenario.fleet.adversary_count if self._attacks else 0
+        self.always_online_count = scenario.fleet.adversary_count
+        if any(attack.includes_offline_devices for attack in self._attacks):
+            offline_count = scenario.fleet.enrolled_count - scenario.fleet.online_count
+            self.always_online_count += int(scenario.fleet.adversary_fraction * offline_count)
+        self._adversary_count = self.always_online_count if self._attacks else 0
         self._policies: dict[int, Coefficients] = {}
         self._get_parameters = lru_cache(_CACHED_PARAMETER_COUNT)(self.basis.reconstruct)
 
@@ -139,7 +143,7 @@ class Trainer:
         self, honest_model: AvailabilityModel, member_index: int, rng: random.Random
     ) -> Iterator[tuple[float, float]]:
         """Without an attack, the same members are always online, so that the two runs are paired."""
-        is_attack_member = member_index < self.scenario.fleet.adversary_count
+        is_attack_member = member_index < self.always_online_count
         attack_model = ValidatedAvailability(self._attack_setting, self._get_attack(member_index))
         return (attack_model if is_attack_member else honest_model).iterate_sessions(member_index, rng)
 

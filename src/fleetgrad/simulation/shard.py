@@ -110,7 +110,7 @@ class Shard(AgentListener):
         self._members: dict[int, Member] = {}
         self._events: list[Event] = []
         self._event_numbers = itertools.count()
-        availability = create_availability_model(trainer.scenario.fleet)
+        availability = create_availability_model(trainer.scenario.fleet, trainer.always_online_count)
         for index in member_indexes:
             rng = create_member_random(trainer.scenario.seed, "availability", index)
             self._schedule_session(index, trainer.iterate_sessions(availability, index, rng))

@@ -46,6 +46,7 @@ _FIRST_ROUNDS = ("hours=0.3", "evaluation.interval_rounds=1")
 _FEDPG_BR = ("learning.algorithm=fedpg-br", "hours=0.5", "evaluation.interval_rounds=1")
 _FAILOVER_ATTACKS = ("adaptive", "adaptive_small", "decoys", "ipm_noisy", WORST_ATTACK)
 _STRONGEST_ATTACKS = (
+    "chosen_slots",
     "decoys",
     "drift_cancelling",
     "evasive_costliest_day",

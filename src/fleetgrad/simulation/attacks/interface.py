@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from typing import ClassVar
 
 import numpy as np
 
@@ -85,6 +86,9 @@ class Attack:
     In `simulate`, adversaries move last in each round. The other methods may run in other processes, on other
     instances, than `craft_rows`. An adversary's agent index is its member index plus one.
     """
+
+    includes_offline_devices: ClassVar[bool] = False
+    """If True, the adversaries are `fleet.adversary_fraction` of `enrolled_count`, not of `online_count`."""
 
     def create_link(self, member_index: int, rng: random.Random) -> DelaySampler:
         """As in `LinkModel`. By default nothing is late or lost."""

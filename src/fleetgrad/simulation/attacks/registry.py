@@ -10,6 +10,7 @@ from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks import formulas, history, objectives, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
+from fleetgrad.simulation.attacks.chosen_slots import ChosenSlots
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.misdirection import Misdirection
@@ -36,9 +37,9 @@ _MEASURED_DESCENT: dict[str, Any] = {
 }
 _GRADED_AMPLITUDES = ((1, 0.45, 0.24, 0.12), (1, 0.6, 0.35, 0.2), (1, 0.85, 0.55, 0.3), (1, 1, 1, 1))
 _create_event_load = partial(OptimalSteering, **_EVENT_LOAD)
-_create_graded = partial(
-    OptimalSteering, amplitudes=_GRADED_AMPLITUDES, evades_push_weights=True, gain_exponent=1
-)
+_GRADED: dict[str, Any] = {"amplitudes": _GRADED_AMPLITUDES, "evades_push_weights": True, "gain_exponent": 1}
+_create_graded = partial(OptimalSteering, **_GRADED)
+_create_chosen_slots = partial(ChosenSlots, **_GRADED, population="evaluation")
 _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
 
@@ -189,6 +190,9 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "graded_descent": partial(_create_graded, population="evaluation"),
     "graded_costliest_episodes": partial(_create_graded, **_COSTLIEST_EPISODES, projection_ridge=0.002),
     "graded_minority": partial(_create_graded, population="evaluation", group="rarest", gain_exponent=0),
+    "chosen_slots": _create_chosen_slots,
+    "chosen_slots_frequent": partial(_create_chosen_slots, row_ratio=0.5),
+    "chosen_slots_minority": partial(_create_chosen_slots, group="rarest", gain_exponent=0),
     "voting_minority": partial(PersistentVoting, population="evaluation", group="rarest", momentum=0.9),
     "residual_push": ResidualPush,
     "residual_push_minority": partial(ResidualPush, goal="descend_minority"),
