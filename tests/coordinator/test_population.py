@@ -10,7 +10,7 @@ from fleetgrad.coordinator.entries import OperatorPause, Reconfiguration
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.population import read_forecast
 from fleetgrad.coordinator.slots import SlotAssigner
-from tests.coordinator.harness import SERVER_PRIVATE_KEY, Coordinator
+from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
 
 USUAL_COUNT = 1000
 ADVERSARIES = range(1, 201)
@@ -32,6 +32,8 @@ class Fleet:
         self.violation_count = 0
         self.rounds_per_gradient, self._applied_rounds = 0, {}
         self._gradient = self.coordinator.clients[0].create_submission().gradients[0]
+        self.faulty_agents = range(0)
+        self._outlier = self.coordinator.clients[0].create_submission(OUTLIER_VALUE).gradients[0]
         self._slots, self._rng, self._honest = SlotAssigner(SERVER_PRIVATE_KEY), random.Random(0), []
 
     @property
@@ -42,6 +44,9 @@ class Fleet:
         """Return the share of rounds that commit."""
         return sum(self._run_round(count, adversaries) for count in honest_counts) / len(honest_counts)
 
+    def _get_gradient(self, agent_index):
+        return self._outlier if agent_index in self.faulty_agents else self._gradient
+
     def _run_round(self, honest_count, adversaries):
         state, rng = self.coordinator.state, self._rng
         self._honest = [i for i in self._honest if rng.random() > self.departure_probability][:honest_count]
@@ -49,8 +54,8 @@ class Fleet:
         span = state.slot_span
         body = self.coordinator.close_round(
             [
-                Candidate(index, state.round_index, state.version, rng.randbytes(8), self._gradient)
-                for index in [*adversaries, *self._honest]
+                Candidate(index, state.round_index, state.version, rng.randbytes(8), self._get_gradient(index))
+                for index in [*adversaries, *self._honest, *self.faulty_agents]
                 if self._slots.has_slot(index, span)
                 and state.round_index >= self._applied_rounds.get(index, -math.inf) + self.rounds_per_gradient
             ]
@@ -184,3 +189,26 @@ def test_lower_min_active_agents_ends_the_pause_at_once(fleet):
     config = replace(fleet.coordinator.state.config, min_active_agents=150)
     fleet.coordinator.commit(Reconfiguration(config))
     assert fleet.run_rounds([0] * 5) > 0.5
+
+
+def test_faulty_agents_that_were_absent_by_day_do_not_pause_the_night(fleet):
+    fleet.departure_probability = 0
+    fleet.run_rounds([*range(800, 60, -8), *[60] * ROUNDS_PER_HOUR])
+    fleet.faulty_agents = range(10**6, 10**6 + 60)
+    assert fleet.run_rounds([60] * ROUNDS_PER_HOUR) == 1
+
+
+@pytest.mark.parametrize("min_active_agents", [950, 1050])
+def test_change_of_min_active_agents_does_not_let_the_population_fall_further(fleet, min_active_agents):
+    assert fleet.run_rounds([80] * ROUNDS_PER_HOUR) == 0
+    config = replace(fleet.coordinator.state.config, min_active_agents=min_active_agents)
+    fleet.coordinator.commit(Reconfiguration(config))
+    assert fleet.run_rounds([80] * 2 * ROUNDS_PER_HOUR) == 0
+    assert fleet.population == min_active_agents
+
+
+def test_cut_off_in_the_first_minutes_does_not_lower_the_population():
+    fleet = Fleet()
+    fleet.coordinator.commit(Reconfiguration(replace(fleet.coordinator.state.config, round_seconds=30)))
+    fleet.run_rounds([800] * 6 + [80] * 30)
+    assert fleet.population == USUAL_COUNT

@@ -6,6 +6,7 @@ import math
 from scipy.special import bdtr, bdtrc
 
 from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.slots import SlotSpan
 
 
 def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_probability: float) -> int:
@@ -14,11 +15,40 @@ def compute_adversary_bound(config: CoordinatorConfig, population: int, slot_pro
     It is a share of the population, not of the arrivals: attackers decide how many of them arrive.
     """
     adversary_count = math.floor(config.max_adversary_fraction * population + 1e-9)
+    return compute_sampling_bound(config, adversary_count, slot_probability)
+
+
+def compute_sampling_bound(config: CoordinatorConfig, adversary_count: int, probability: float) -> int:
+    """Return the same bound for `adversary_count` adversaries that are each drawn with `probability`."""
     return bisect.bisect_left(
         range(adversary_count),
         True,
-        key=lambda bound: bdtrc(bound, adversary_count, slot_probability) <= config.bound_failure_probability,
+        key=lambda bound: bdtrc(bound, adversary_count, probability) <= config.bound_failure_probability,
     )
+
+
+def compute_surplus_bound(
+    config: CoordinatorConfig, span: SlotSpan, row_count: int, active_count: int
+) -> int:
+    """Return how many of `row_count` rows remain if the honest agents supply as few as is plausible.
+
+    Slots are announced, so adversaries can choose to be active with the devices that have a slot in `span`.
+    The honest agents are at least their share of `active_count`, and of the agents active with the adversaries.
+    """
+    fraction, slot_probability = config.max_adversary_fraction, span.slot_probability
+    if fraction == 0 or slot_probability == 1:
+        return 0
+    # Other adversaries can be active in each window.
+    window_count = sum(window.last_round >= span.first_round for window in span.windows)
+
+    def is_implausible(adversary_count: int) -> bool:
+        honest_count = int((1 - fraction) * max(active_count, adversary_count / window_count / fraction))
+        honest_row_count = min(row_count - adversary_count, honest_count)
+        return bool(
+            bdtr(honest_row_count, honest_count, slot_probability) <= config.bound_failure_probability
+        )
+
+    return bisect.bisect_left(range(1, row_count + 1), True, key=is_implausible)
 
 
 def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> int:

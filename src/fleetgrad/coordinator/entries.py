@@ -81,11 +81,13 @@ class Forecast(_Record, frozen=True):
     """The lengths of the windows after the one that contains the next round."""
     population: int
     min_active_agents: int
-    """The setting from which `population` started. Another value restarts the estimate."""
+    """The setting that `population` reflects. Another value moves the estimate at once."""
     arrival_seconds: float = 0.0
     """How long the fleet has been active. It stops rising once the active count is trusted."""
     reference_rounds: tuple[int, int] = (0, 0)
     """The half-open range of the last two windows at whose end the fleet had its usual size."""
+    recent_active_count: int = 0
+    """The last window's active count, extrapolated over the rounds that an outage emptied. 0 if unknown."""
 
 
 class Round(_Record, frozen=True, tag="round"):

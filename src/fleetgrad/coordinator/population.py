@@ -33,6 +33,8 @@ _OUTAGE_SHORTAGE_PROBABILITY = 0.3
 """Windows react too late for an outage, so they keep this margin (journal/carrier-outages.md)."""
 _MAX_OUTAGE_FRACTION = 0.7
 """Of `min_active_agents`. With fewer active agents, a window may be shorter than `min_window_rounds`."""
+_MIN_SERVED_FRACTION = 0.4
+"""Of a window's mean rows per round. Adversaries that concentrate a fifth of the rows leave twice as many."""
 _MAX_WINDOW_DIVISOR = 4
 """Limits how far a shortage of rows can raise each agent's traffic."""
 
@@ -48,23 +50,46 @@ def read_forecast(committed: CommittedState) -> Forecast:
         # Releases before 0.5.0 announced slots for windows of the current length.
         planned_rounds = plan_window_rounds(config, window_rounds, (), window_rounds)
     elif forecast.min_active_agents != config.min_active_agents:
-        planned_rounds = forecast.window_rounds
+        return _change_min_active_agents(state, forecast)
     else:
         return forecast
     return Forecast(planned_rounds, config.min_active_agents, config.min_active_agents)
 
 
-def count_active_agents(committed: CommittedState, forecast: Forecast, row_count: int) -> int:
-    """Count the agents with a row in the window that ends with the open round, which has `row_count` rows."""
+def _change_min_active_agents(state: State, forecast: Forecast) -> Forecast:
+    """The population follows the new setting at once, and falls below it only as slowly as usual."""
+    usual_count = state.config.min_active_agents
+    if usual_count < forecast.min_active_agents:
+        forecast = replace(forecast, population=state.active_count, reference_rounds=(0, 0))
+    return replace(forecast, population=max(forecast.population, usual_count), min_active_agents=usual_count)
+
+
+def _list_row_counts(committed: CommittedState, row_count: int) -> list[tuple[int, int]]:
+    """Return (rows, new rows) for each round of the window that ends with the open round's `row_count` rows.
+
+    Only a rise over the highest count of a pause is new, because an agent can withdraw a row and add another.
+    """
     first_round = committed.state.window.first_round
-    active_count = carried_count = 0
+    counts, carried_count = [], 0
     for body in committed.iterate_rounds(max(first_round - 1, 0)):
         if body.round_index >= first_round:
-            active_count += max(body.row_count - carried_count, 0)
-        carried_count = 0 if body.consumes_slots else body.row_count
-    active_count += max(row_count - carried_count, 0)
+            counts.append((body.row_count, max(body.row_count - carried_count, 0)))
+        carried_count = 0 if body.consumes_slots else max(body.row_count, carried_count)
+    return [*counts, (row_count, max(row_count - carried_count, 0))]
+
+
+def count_active_agents(committed: CommittedState, forecast: Forecast, row_count: int) -> int:
+    """Count the agents with a row in the window that ends with the open round, which has `row_count` rows."""
+    active_count = sum(new_count for _, new_count in _list_row_counts(committed, row_count))
     # A long pause also accumulates the rows of agents that have left, so those cannot raise the population.
     return max(active_count, min(row_count, forecast.population))
+
+
+def _extrapolate_active_count(committed: CommittedState, row_count: int) -> int:
+    """Return what the window's active count would have been without an outage or a long pause."""
+    row_counts, new_counts = np.transpose(_list_row_counts(committed, row_count))
+    is_served = row_counts >= _MIN_SERVED_FRACTION * new_counts.mean()
+    return int(max(round(new_counts[is_served].mean() * len(new_counts)), row_counts.max()))
 
 
 def advance_forecast(
@@ -98,7 +123,8 @@ def advance_forecast(
             max(min(n, max_rounds), min_rounds) for n in (target_rounds, *later_rounds)
         )
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
-    return next_rounds, replace(forecast, window_rounds=planned_rounds)
+    recent_count = min(_extrapolate_active_count(committed, row_count), forecast.population)
+    return next_rounds, replace(forecast, window_rounds=planned_rounds, recent_active_count=recent_count)
 
 
 def _choose_max_window_rounds(state: State, population: int, active_count: int, row_count: int) -> int:
@@ -135,8 +161,9 @@ def _update_population(committed: CommittedState, forecast: Forecast, active_cou
     arrival_seconds, decayed_population = forecast.arrival_seconds, 0.0
     if arrival_seconds < ARRIVAL_SECONDS:
         arrival_seconds = arrival_seconds + window_seconds if active_count > min_population else 0.0
-        is_count_trusted = arrival_seconds >= ARRIVAL_SECONDS
-    else:
+    is_count_trusted = arrival_seconds >= ARRIVAL_SECONDS
+    # Only the first count of a fleet that never had its usual size replaces the population at once.
+    if forecast.arrival_seconds >= ARRIVAL_SECONDS or (is_count_trusted and forecast.reference_rounds[1]):
         # Only a count in which honest agents outnumber the assumed adversaries may lower that assumption.
         decided_count = min(active_count, _count_decided_rows_per_window(committed))
         is_count_trusted = decided_count > 2 * config.max_adversary_fraction * forecast.population

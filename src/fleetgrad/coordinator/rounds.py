@@ -12,6 +12,8 @@ from fleetgrad.coordinator.adversary_bound import (
     compute_adversary_bound,
     compute_min_row_count,
     compute_required_count,
+    compute_sampling_bound,
+    compute_surplus_bound,
 )
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
@@ -60,13 +62,19 @@ class RoundResult(NamedTuple):
 
 
 def _limit_remaining_agents(
-    committed: CommittedState, forecast: Forecast, selection: Selection, slot_probability: float
+    committed: CommittedState,
+    forecast: Forecast,
+    selection: Selection,
+    slot_probability: float,
+    filtered_agents: frozenset[int],
 ) -> Selection:
     """Cover the case that all adversaries of the usual fleet stayed online while it shrank.
 
     They are then among the remaining agents: those that were active in `forecast.reference_rounds`.
+    The rows of `filtered_agents` are kept for their outcome, but displace no other row.
     """
-    state, rows, bound = committed.state, selection.rows, selection.adversary_bound
+    state, bound = committed.state, selection.adversary_bound
+    rows = [row for row in selection.rows if row.agent_index not in filtered_agents]
     reference_agents = find_agents_in_rounds(committed, *forecast.reference_rounds)
     remaining_rows = [row for row in rows if row.agent_index in reference_agents]
     usual_bound = compute_adversary_bound(state.config, state.config.min_active_agents, slot_probability)
@@ -81,7 +89,7 @@ def _limit_remaining_agents(
     excess_count = min(len(remaining_rows) - bound, len(rows) - compute_min_row_count(state.config, bound))
     excess = _sample_rows(remaining_rows, max(excess_count, 0))
     excess_agents = {row.agent_index for row in excess}
-    kept_rows = [row for row in rows if row.agent_index not in excess_agents]
+    kept_rows = [row for row in selection.rows if row.agent_index not in excess_agents]
     return replace(selection, rows=kept_rows, excess=excess)
 
 
@@ -91,8 +99,22 @@ def _sample_rows(rows: list[Candidate], count: int) -> list[Candidate]:
     return [rows[index] for index in generator.choice(len(rows), count, replace=False)]
 
 
-def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
-    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
+def _compute_chosen_slot_bound(committed: CommittedState, forecast: Forecast, row_count: int) -> int:
+    """Cover adversaries that choose their active devices, from their share of the enrolled ones, by slot."""
+    config, span = committed.state.config, committed.state.slot_span
+    return min(
+        compute_surplus_bound(config, span, row_count, forecast.recent_active_count or forecast.population),
+        compute_adversary_bound(config, committed.count_enrolled_agents(), span.slot_probability),
+    )
+
+
+def select_candidates(
+    committed: CommittedState, candidates: Iterable[Candidate], filtered_agents: frozenset[int] = frozenset()
+) -> Selection:
+    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent.
+
+    `filtered_agents` are those whose rows are already known to fail the filter.
+    """
     state = committed.state
     by_key = {(c.agent_index, c.sequence): c for c in candidates}
     keys = sorted(by_key)  # in order, the index lookups touch each page once
@@ -123,14 +145,19 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
     population = max(forecast.population, round(len(rows) / slot_probability))
     participation = len(rows) / (population * slot_probability)
     row_list = list(rows.values())
+    chosen_slot_bound = _compute_chosen_slot_bound(committed, forecast, len(rows))
     if len(row_list) > MAX_ROWS_PER_ROUND:
-        slot_probability *= MAX_ROWS_PER_ROUND / len(row_list)
+        sampled_fraction = MAX_ROWS_PER_ROUND / len(row_list)
+        slot_probability *= sampled_fraction
+        chosen_slot_bound = compute_sampling_bound(state.config, chosen_slot_bound, sampled_fraction)
         row_list = _sample_rows(row_list, MAX_ROWS_PER_ROUND)
-    adversary_bound = compute_adversary_bound(state.config, population, slot_probability)
+    adversary_bound = max(
+        compute_adversary_bound(state.config, population, slot_probability), chosen_slot_bound
+    )
     selection = Selection(row_list, stale[:MAX_STALE_PER_ROUND], [], adversary_bound, participation)
     if population >= state.config.min_active_agents:
         return selection
-    return _limit_remaining_agents(committed, forecast, selection, slot_probability)
+    return _limit_remaining_agents(committed, forecast, selection, slot_probability, filtered_agents)
 
 
 def create_step_context(committed: CommittedState) -> StepContext:
@@ -189,13 +216,14 @@ def compute_round(
     learner: Learner,
     candidates: Iterable[Candidate],
     early_rows: EarlyRows | None = None,
+    filtered_agents: frozenset[int] = frozenset(),
 ) -> RoundResult:
     """Compute the entry body that closes the open round. It is valid only directly after `committed.state`.
 
     The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
     """
-    state = committed.state
-    selection = select_candidates(committed, candidates)
+    state, candidates = committed.state, list(candidates)
+    selection = select_candidates(committed, candidates, filtered_agents)
     quarantined = committed.list_quarantined()
     decisions = [
         (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else candidate.refusal_code)
@@ -213,6 +241,11 @@ def compute_round(
         result = learner.compute_step(create_step_context(committed), batch)
         diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
         shortage = _find_shortage_after_filter(state, selection, result)
+        if shortage:  # filtered rows may have displaced valid ones, or raised the bound
+            filtered_agents |= frozenset(batch.agent_indexes[~result.accepted].tolist())
+            refilled = select_candidates(committed, candidates, filtered_agents)
+            if refilled != selection and not _find_shortage_before_filter(state, refilled):
+                return compute_round(committed, learner, candidates, early_rows, filtered_agents)
         pause_reason = shortage or result.pause_reason
         step = None if pause_reason else _create_step(committed, result)
         # Once every agent has had a slot, waiting adds nothing: only new gradients can end the pause.

@@ -129,6 +129,9 @@ class Archive:
     def find_agent(self, agent_id: int) -> AgentRecord | None:
         return self.agents.find_agents("agent_id", [agent_id]).get(agent_id)
 
+    def count_enrolled_agents(self) -> int:
+        return self.agents.count_agents()[0]
+
     def find_revoked(self, agent_indexes: Collection[int]) -> set[int]:
         return self.agents.find_revoked(agent_indexes)
 

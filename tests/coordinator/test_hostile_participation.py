@@ -1,0 +1,119 @@
+"""Adversaries within the assumed share that choose when, and with which devices, they have rows."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from fleetgrad.coordinator.entries import Device, Enrolment, OperatorPause
+from fleetgrad.coordinator.manifest import decode_manifest
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.slots import SlotAssigner
+from fleetgrad.protocol.messages import OutcomeCode
+from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
+
+ENROLLED_COUNT, WINDOW_ROUNDS = 10_000, 8
+HOSTILE_AGENTS, HONEST_AGENTS = range(1, 2001), range(2001, 3201)
+MAX_ACTIVE_HOSTILE_COUNT = 300
+
+
+class Fleet:
+    """A fifth of the enrolled devices is hostile, and at most a fifth of each window's active ones."""
+
+    def __init__(self):
+        self.coordinator = Coordinator(
+            1, min_active_agents=1500, min_window_rounds=WINDOW_ROUNDS, max_window_rounds=WINDOW_ROUNDS
+        )
+        devices = [Device(f"device-{index}", bytes(32)) for index in range(1, ENROLLED_COUNT)]
+        self.coordinator.commit(Enrolment(devices))
+        self.honest_agents, self.hostile_value = HONEST_AGENTS, 1.0
+        self.pending_hostile, self.violation_count = set(), 0
+        self._slots, self._rng, self._active_counts = SlotAssigner(SERVER_PRIVATE_KEY), random.Random(0), Counter()
+
+    def _create_candidates(self, agent_indexes, value):
+        state = self.coordinator.state
+        gradient = self.coordinator.clients[0].create_submission(value).gradients[state.active_block]
+        return [
+            Candidate(index, state.round_index, state.version, self._rng.randbytes(8), gradient)
+            for index in self._select_agents_with_slot(agent_indexes)
+        ]
+
+    def _select_agents_with_slot(self, agent_indexes):
+        span = self.coordinator.state.slot_span
+        return [index for index in agent_indexes if self._slots.has_slot(index, span)]
+
+    def run_round(self, hostile_count, hostile_agents=HOSTILE_AGENTS):
+        """Add up to `hostile_count` hostile rows. Return True if the round commits."""
+        window_index = self.coordinator.state.window.index
+        if hostile_count := min(hostile_count, MAX_ACTIVE_HOSTILE_COUNT - self._active_counts[window_index]):
+            added = self._select_agents_with_slot(set(hostile_agents) - self.pending_hostile)[:hostile_count]
+            self._active_counts[window_index] += len(added)
+            self.pending_hostile.update(added)
+        body = self.coordinator.close_round(
+            self._create_candidates(self.honest_agents, 1.0)
+            + self._create_candidates(self.pending_hostile, self.hostile_value)
+        )
+        codes = [r.code for r in decode_manifest(body.manifest) if r.agent_index in HOSTILE_AGENTS]
+        self.violation_count += codes.count(OutcomeCode.APPLIED) > body.adversary_bound
+        if body.consumes_slots:
+            self.pending_hostile.clear()
+        return body.step is not None
+
+    def run_steady_rounds(self, round_count):
+        """The same hostile devices use all their slots. Return the count of versions."""
+        agents = HOSTILE_AGENTS[:MAX_ACTIVE_HOSTILE_COUNT]
+        return sum(self.run_round(len(agents), agents) for _ in range(round_count))
+
+
+@pytest.fixture
+def fleet():
+    fleet = Fleet()
+    assert fleet.run_steady_rounds(3 * WINDOW_ROUNDS) == 3 * WINDOW_ROUNDS
+    fleet.violation_count = 0
+    return fleet
+
+
+@pytest.mark.parametrize(
+    "hostile_counts",
+    [[0, 0, 0, 150], [0, 75], [0] * 7 + [300], [0] * 6 + [150] * 4 + [0] * 6],
+    ids=["half_of_a_round", "just_over_the_bound", "whole_budget", "budgets_of_two_windows"],
+)
+def test_adversaries_that_choose_their_rounds_stay_within_the_bound(fleet, hostile_counts):
+    version_count = sum(fleet.run_round(hostile_counts[i % len(hostile_counts)]) for i in range(192))
+    assert fleet.violation_count <= 0.01 * version_count
+    assert version_count >= 0.6 * 192
+
+
+@pytest.mark.parametrize("hostile_value", [1.0, OUTLIER_VALUE])
+def test_adversaries_that_choose_their_rounds_cannot_stop_training(fleet, hostile_value):
+    fleet.hostile_value = hostile_value
+    for _ in range(6):
+        assert sum(fleet.run_round(100) for _ in range(WINDOW_ROUNDS)) >= WINDOW_ROUNDS / 2
+
+
+def test_adversaries_cannot_fill_a_round_of_a_fleet_that_was_cut_off(fleet):
+    fleet.honest_agents = HONEST_AGENTS[:400]
+    for index in range(8 * WINDOW_ROUNDS):
+        fleet.run_round(100 if index > WINDOW_ROUNDS and index % WINDOW_ROUNDS == 3 else 0)
+    assert fleet.violation_count == 0
+
+
+@pytest.mark.parametrize("outage_rounds", [5, 10, 20])
+def test_every_round_commits_when_the_fleet_reconnects(fleet, outage_rounds):
+    for _ in range(outage_rounds):
+        fleet.coordinator.close_round([])
+    assert fleet.run_steady_rounds(2 * WINDOW_ROUNDS) == 2 * WINDOW_ROUNDS
+
+
+def test_fleet_that_triples_is_delayed_for_only_one_window(fleet):
+    fleet.honest_agents = range(2001, 6201)
+    assert fleet.run_steady_rounds(WINDOW_ROUNDS) >= 2
+    assert fleet.run_steady_rounds(WINDOW_ROUNDS) == WINDOW_ROUNDS
+
+
+def test_rows_that_are_withdrawn_and_added_in_a_pause_count_once(fleet):
+    fleet.coordinator.commit(OperatorPause("maintenance"))
+    for index in range(4 * WINDOW_ROUNDS):
+        fleet.pending_hostile = set(HOSTILE_AGENTS[: 500 * (index % 2)])
+        fleet.run_round(0)
+    assert fleet.coordinator.state.active_count <= len(HONEST_AGENTS) + 500
