@@ -76,6 +76,8 @@ class LearningConfig(Section, frozen=True):
 
     A larger value corrects wrong ranges further, but voids the margin: see journal/fleet-influence.md.
     """
+    requires_margin: bool = True
+    """If False, a cluster also accepts a job without trusted steps, which has no margin under attack."""
 
     def __post_init__(self) -> None:
         if self.discount == 0:

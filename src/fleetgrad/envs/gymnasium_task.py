@@ -142,6 +142,7 @@ class GymnasiumTask:
         self._simulator_option_ranges = config.member_options | config.simulator.ranges
         # With `simulator_options`, the simulator differs from every member on purpose.
         self.simulator_ranges = {} if config.simulator_options else self._simulator_option_ranges
+        self.is_simulator_exact = self._is_reusable
         self._idle_environments: list[Environment] = []
         self._open_environments = {id(sample): sample}
         # Registered here, so that it runs before the exit handlers of the environment's own libraries.

@@ -12,6 +12,11 @@ def get_simulator_ranges(task: object) -> Ranges:
     return getattr(task, "simulator_ranges", {})
 
 
+def is_fleet_covered(task: object) -> bool:
+    """Return True if the task has ranges, or sets `is_simulator_exact` because its members do not differ."""
+    return bool(get_simulator_ranges(task) or getattr(task, "is_simulator_exact", False))
+
+
 def override_ranges(defaults: Ranges, overrides: Ranges) -> Ranges:
     if unknown_names := sorted(overrides.keys() - defaults.keys()):
         raise InputError(

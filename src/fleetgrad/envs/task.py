@@ -36,7 +36,8 @@ class DescribedTask(Protocol):
 class Task(EpisodeSource, Protocol):
     """A family of control problems. Each member is one controller's own environment.
 
-    A task whose "simulator" population covers the fleet says so with `simulator_ranges`: see `envs.ranges`.
+    A task whose "simulator" population covers the fleet says so with `simulator_ranges` or
+    `is_simulator_exact`: see `envs.ranges`.
     """
 
     @property

@@ -6,7 +6,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.envs.ranges import get_simulator_ranges
+from fleetgrad.envs.ranges import is_fleet_covered
 from fleetgrad.envs.task import Task
 from fleetgrad.learning.defence.aggregate import Aggregate
 from fleetgrad.learning.defence.concentration import compute_norm_bound
@@ -79,7 +79,7 @@ class UntrustedMode:
 
 
 class TrustedMode:
-    """The simulator's ranges cover the fleet, so its gradients move the policy."""
+    """The simulator covers the fleet, so its gradients move the policy."""
 
     member_budget = MemberBudget(24_576, 8, 256)
     decay_ratio = 2
@@ -106,5 +106,5 @@ class TrustedMode:
 
 
 def choose_mode(config: LearningConfig, task: Task) -> TrustedMode | UntrustedMode:
-    is_trusted = get_simulator_ranges(task) and config.corrective_steps and config.algorithm == "default"
+    is_trusted = is_fleet_covered(task) and config.corrective_steps and config.algorithm == "default"
     return TrustedMode() if is_trusted else UntrustedMode()
