@@ -74,8 +74,10 @@ def initialize_cluster(
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
     from fleetgrad.config.scenario import load_scenario
     from fleetgrad.deployment.creation import create_cluster
+    from fleetgrad.learning.margin import check_job_margin
 
     job = load_scenario(scenario, overrides or ()).job
+    check_job_margin(job)
     layout = create_cluster(directory, job, addresses, election_timeout_ms=election_timeout_ms)
     print_result(_describe_cluster(layout), as_json)
 
@@ -96,6 +98,7 @@ def start_cluster(
     from fleetgrad.config.scenario import load_scenario
     from fleetgrad.deployment import launcher
     from fleetgrad.deployment.creation import check_existing_cluster, create_cluster
+    from fleetgrad.learning.margin import check_job_margin
     from fleetgrad.storage.etcd_binary import find_etcd_binary
 
     layout = ClusterLayout(directory.absolute())
@@ -103,6 +106,7 @@ def start_cluster(
     if layout.administrator_config_path.exists():
         check_existing_cluster(layout, job if scenario or overrides else None, replicas, gateway_workers)
     else:
+        check_job_margin(job)
         create_cluster(directory, job, plan_addresses(None, replicas, None, gateway_workers))
     for config in map(load_replica_config, launcher.list_config_paths(layout).values()):
         if config.listen_host in ("0.0.0.0", "::"):
