@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fleetgrad.coordinator import commit
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
-from fleetgrad.coordinator.pauses import get_pause_reason
+from fleetgrad.coordinator.pauses import create_automatic_pause, get_pause_reason
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
@@ -151,3 +151,15 @@ def test_operator_pause_outlasts_the_automatic_one(coordinator):
     coordinator.commit(OperatorPause("audit"))
     assert count_paused_rounds(coordinator, 30) == 30
     assert get_pause_reason(coordinator.state) == "operator: audit"
+
+
+@pytest.mark.parametrize("reasons", [["audit"], [""], ["audit", ""]])
+def test_operator_pause_or_resume_does_not_cancel_a_planned_rollback(coordinator, reasons):
+    archive = coordinator.archive
+    learner = ModifiedLearner(rollback_version=2, pause_reason="fell")
+    result = compute_round(archive, learner, coordinator.list_candidates()).step_result
+    coordinator.commit(create_automatic_pause(archive, result))
+    for reason in reasons:
+        coordinator.commit(OperatorPause(reason))
+    assert count_paused_rounds(coordinator, 30) == (30 if reasons[-1] else 1)
+    assert [(body.source_version, body.step.version) for body in list_rollbacks(archive)] == [(2, 6)]

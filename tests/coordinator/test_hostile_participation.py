@@ -28,7 +28,11 @@ class Fleet:
         self.coordinator.commit(Enrolment(devices))
         self.honest_agents, self.hostile_value = HONEST_AGENTS, 1.0
         self.pending_hostile, self.violation_count = set(), 0
-        self._slots, self._rng, self._active_counts = SlotAssigner(SERVER_PRIVATE_KEY), random.Random(0), Counter()
+        self._slots, self._rng, self._active_counts = (
+            SlotAssigner(SERVER_PRIVATE_KEY),
+            random.Random(0),
+            Counter(),
+        )
 
     def _create_candidates(self, agent_indexes, value):
         state = self.coordinator.state

@@ -54,7 +54,9 @@ class Fleet:
         span = state.slot_span
         body = self.coordinator.close_round(
             [
-                Candidate(index, state.round_index, state.version, rng.randbytes(8), self._get_gradient(index))
+                Candidate(
+                    index, state.round_index, state.version, rng.randbytes(8), self._get_gradient(index)
+                )
                 for index in [*adversaries, *self._honest, *self.faulty_agents]
                 if self._slots.has_slot(index, span)
                 and state.round_index >= self._applied_rounds.get(index, -math.inf) + self.rounds_per_gradient

@@ -53,18 +53,22 @@ def _create_planned_rollback(committed: CommittedState, plan: RollbackPlan) -> R
 
 
 def create_planned_entry(committed: CommittedState) -> Rollback | OperatorPause | None:
-    """Return the entry body that an automatic pause needs next: its rollback, or in time its end."""
-    state, is_rolled_back = committed.state, False
-    if not state.operator_pause_reason.startswith(AUTOMATIC_PAUSE_PREFIX):
-        return None
-    for entry in committed.iterate_admin_entries():
-        if isinstance(entry.body, OperatorPause):
-            plan = entry.body.rollback_plan
-            break
+    """Return the entry body that an automatic pause needs next: its rollback, or in time its end.
+
+    An operator's pause or resume replaces the automatic pause, but not its rollback.
+    """
+    state, is_rolled_back, is_replaced = committed.state, False, False
+    is_automatic = state.operator_pause_reason.startswith(AUTOMATIC_PAUSE_PREFIX)
+    for offset, entry in enumerate(committed.iterate_admin_entries()):
+        if not is_automatic and entry.index < state.head_index - offset:
+            return None  # a round follows this entry, and no round closes before a planned rollback
+        if isinstance(entry.body, OperatorPause) and (plan := entry.body.rollback_plan):
+            if not entry.body.reason:
+                return None
+            if not is_rolled_back:
+                return _create_planned_rollback(committed, plan)
+            is_due = plan.resume_round is not None and state.round_index >= plan.resume_round
+            return OperatorPause("", plan) if is_due and not is_replaced else None
         is_rolled_back |= isinstance(entry.body, Rollback)
-    if plan is None:
-        return None
-    if not is_rolled_back:
-        return _create_planned_rollback(committed, plan)
-    is_due = plan.resume_round is not None and state.round_index >= plan.resume_round
-    return OperatorPause("", plan) if is_due else None
+        is_replaced |= isinstance(entry.body, OperatorPause)
+    return None

@@ -201,16 +201,16 @@ def _find_median_version(base_versions: IntArray) -> int:
 def _create_rollback(reference: Reference, result: StepResult) -> StepResult:
     check, version = reference.check, reference.context.parent_version
     is_repeated = check.state.rollback_version > max(version - REPEATED_ROLLBACK_VERSIONS, 0)
-    state = check.state._replace(rollback_version=version + 1)
+    state = check.state._replace(safe_version=version + 1, rollback_version=version + 1)
     if is_repeated:
-        state = state._replace(trusted_version=check.fallback_version, safe_version=check.fallback_version)
+        state = state._replace(trusted_version=check.fallback_version)
     return replace(
         result,
         pause_reason=(
             f"simulator_fall: on the learner's simulator, version {version} is "
             f"{check.loss_ratio:.1f} times the tolerance below version {check.state.trusted_version}"
         ),
-        rollback_version=state.safe_version,
+        rollback_version=check.fallback_version if is_repeated else reference.rollback_target,
         requires_operator=is_repeated,
         optimizer_state=encode_optimizer_state(state),
     )

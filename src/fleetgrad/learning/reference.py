@@ -75,8 +75,18 @@ class Reference:
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
         self._rows_by_version: dict[int, FloatArray] = {}
-        returns = [simulator.get_episodes(*call).returns for call in check_calls]
-        self.check = check_version(state, version, np.reshape(returns, (len(check_plan.policies), -1)))
+        self.check = check_version(state, version, self._measure_returns(check_plan))
+        self.rollback_target = state.safe_version
+        """If the parent fails the check: the last safe version, or the trusted one if that now fails too."""
+        if self.check.requires_rollback(version):
+            policies = [context.history.get_coefficients(state.safe_version), first, trusted]
+            plan = mode.plan_check(CheckPlan(policies, []), rng)._replace(seeds=check_plan.seeds)
+            if not check_version(state, state.safe_version, self._measure_returns(plan)).is_safe:
+                self.rollback_target = state.trusted_version
+
+    def _measure_returns(self, plan: CheckPlan) -> FloatArray:
+        returns = [self._simulator.get_episodes(*call).returns for call in product(plan.policies, plan.seeds)]
+        return np.reshape(returns, (len(plan.policies), -1))
 
     def get_parameters(self, version: int) -> FloatArray:
         return self._simulator.get_parameters(self.context.history.get_coefficients(version))
