@@ -67,7 +67,7 @@ def test_cluster_is_not_created_for_a_job_without_the_margin(tmp_path, command):
 def compute_valve_returns(tables, gain_sign):
     """Return each table's mean return on valves that report being reverse-acting.
 
-    A table maps the bins of the error and the load to an action. With `gain_sign` -1, the valves act directly.
+    A table maps the bins of the error and the load to an action. With `gain_sign` -1, they act directly.
     """
     indexes, table_indexes = np.tile(np.arange(96), len(tables)), np.arange(len(tables)).repeat(96)
     episodes, returns = ValveTask(minority_share=1).start_episodes("fleet", indexes, indexes), 0

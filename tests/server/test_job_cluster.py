@@ -2,6 +2,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from safetensors import safe_open
 
 from fleetgrad import __version__
@@ -95,3 +96,17 @@ def test_cluster_whose_code_changed_everywhere_starts_exports_and_accepts_the_up
         run_command(directory, "training", "update", write_scenario(tmp_path / "scenario.toml", TANK_JOB))
         device = enrol_wire_device(AdminClient(directory), "device")
         assert device.wait_for_outcome(device.create_submission(1)).value == 2
+
+
+def test_job_without_the_margin_keeps_running_and_is_updated_only_with_a_waiver(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    job = replace(TANK_JOB, learning=replace(TANK_JOB.learning, corrective_steps=0))
+    directory = tmp_path / "cluster"
+    arguments = ["training", "update", write_scenario(tmp_path / "scenario.toml", job)]
+    arguments += ["--set", "learning.step_size=1.5"]
+    with LocalCluster(directory, job):
+        device = enrol_wire_device(AdminClient(directory), "device")
+        assert device.wait_for_outcome(device.create_submission(0)).code == OutcomeCode.APPLIED
+        with pytest.raises(InputError, match="requires_margin=false"):
+            run_command(directory, *arguments)
+        assert run_command(directory, *arguments, "--set", "learning.requires_margin=false")["entry_index"]

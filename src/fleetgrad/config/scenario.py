@@ -133,7 +133,7 @@ def _apply_override(table: dict[str, Any], override: str) -> None:
 
 
 def _choose_coordinator_defaults(scenario: Scenario) -> dict[str, int]:
-    """Scale the coordinator's settings down for a small fleet, so that it too commits in every round."""
+    """Scale the coordinator's settings down for a small fleet, so that its rounds have enough rows."""
     defaults, online_count = CoordinatorConfig(), scenario.fleet.online_count
     window_rounds = min(max(online_count // _MIN_ROUND_SIZE, 1), defaults.min_window_rounds)
     return {

@@ -33,7 +33,7 @@ def compute_surplus_bound(
     """Return how many of `row_count` rows remain if the honest agents supply as few as is plausible.
 
     Slots are announced, so adversaries can choose to be active with the devices that have a slot in `span`.
-    The honest agents are at least their share of `active_count`, and of the agents active with the adversaries.
+    Honest agents have at least their share of `active_count`, and of the fleet that the adversaries imply.
     """
     fraction, slot_probability = config.max_adversary_fraction, span.slot_probability
     if fraction == 0 or slot_probability == 1:

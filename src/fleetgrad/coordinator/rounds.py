@@ -2,8 +2,9 @@
 
 import hashlib
 from collections import Counter
-from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -38,6 +39,8 @@ from fleetgrad.protocol.messages import OutcomeCode
 # With both limits reached, a round's entry still fits one etcd transaction of 1 MB.
 MAX_ROWS_PER_ROUND = 30_000
 MAX_STALE_PER_ROUND = 10_000
+_MAX_REFILL_COUNT = 2
+"""Each refill repeats the learning step."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +54,8 @@ class Selection:
     adversary_bound: int
     participation: float
     """The rows, as a fraction of the slots that the population is expected to have."""
+    refill_rows: Callable[[frozenset[int]], "Selection"] | None = field(default=None, compare=False)
+    """While the fleet is small: selects again, given the agents whose rows failed the filter."""
 
 
 class RoundResult(NamedTuple):
@@ -108,13 +113,8 @@ def _compute_chosen_slot_bound(committed: CommittedState, forecast: Forecast, ro
     )
 
 
-def select_candidates(
-    committed: CommittedState, candidates: Iterable[Candidate], filtered_agents: frozenset[int] = frozenset()
-) -> Selection:
-    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent.
-
-    `filtered_agents` are those whose rows are already known to fail the filter.
-    """
+def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
+    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
     state = committed.state
     by_key = {(c.agent_index, c.sequence): c for c in candidates}
     keys = sorted(by_key)  # in order, the index lookups touch each page once
@@ -157,7 +157,8 @@ def select_candidates(
     selection = Selection(row_list, stale[:MAX_STALE_PER_ROUND], [], adversary_bound, participation)
     if population >= state.config.min_active_agents:
         return selection
-    return _limit_remaining_agents(committed, forecast, selection, slot_probability, filtered_agents)
+    limit_rows = partial(_limit_remaining_agents, committed, forecast, selection, slot_probability)
+    return replace(limit_rows(frozenset()), refill_rows=limit_rows)
 
 
 def create_step_context(committed: CommittedState) -> StepContext:
@@ -204,6 +205,27 @@ def _find_shortage_after_filter(state: State, selection: Selection, result: Step
     return ""
 
 
+def _compute_step(
+    committed: CommittedState, learner: Learner, selection: Selection, early_rows: EarlyRows | None
+) -> tuple[Selection, RowValues | None, GradientBatch, StepResult]:
+    """If too few rows pass, select again, since filtered rows can displace valid ones and raise the bound."""
+    state, refill_rows = committed.state, selection.refill_rows
+    filtered_agents: frozenset[int] = frozenset()
+    for attempt in range(_MAX_REFILL_COUNT + 1):
+        values = early_rows.merge_rows(state.head_index, selection.rows) if early_rows else None
+        batch = create_gradient_batch(state.spec, selection, values)
+        result = learner.compute_step(create_step_context(committed), batch)
+        has_shortage = _find_shortage_after_filter(state, selection, result)
+        if not (has_shortage and refill_rows) or attempt == _MAX_REFILL_COUNT:
+            break
+        filtered_agents |= frozenset(batch.agent_indexes[~result.accepted].tolist())
+        refilled = refill_rows(filtered_agents)
+        if refilled == selection or _find_shortage_before_filter(state, refilled):
+            break
+        selection = refilled
+    return selection, values, batch, result
+
+
 def _create_step(committed: CommittedState, result: StepResult) -> Step:
     state = committed.state
     deltas = {state.active_block: result.delta}
@@ -216,14 +238,13 @@ def compute_round(
     learner: Learner,
     candidates: Iterable[Candidate],
     early_rows: EarlyRows | None = None,
-    filtered_agents: frozenset[int] = frozenset(),
 ) -> RoundResult:
     """Compute the entry body that closes the open round. It is valid only directly after `committed.state`.
 
     The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
     """
-    state, candidates = committed.state, list(candidates)
-    selection = select_candidates(committed, candidates, filtered_agents)
+    state = committed.state
+    selection = select_candidates(committed, candidates)
     quarantined = committed.list_quarantined()
     decisions = [
         (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else candidate.refusal_code)
@@ -236,16 +257,9 @@ def compute_round(
     if not (pause_reason := get_lasting_pause_reason(state)):
         pause_reason = shortage = _find_shortage_before_filter(state, selection)
     if not pause_reason:
-        values = early_rows.merge_rows(state.head_index, selection.rows) if early_rows else None
-        batch = create_gradient_batch(state.spec, selection, values)
-        result = learner.compute_step(create_step_context(committed), batch)
+        selection, values, batch, result = _compute_step(committed, learner, selection, early_rows)
         diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
         shortage = _find_shortage_after_filter(state, selection, result)
-        if shortage:  # filtered rows may have displaced valid ones, or raised the bound
-            filtered_agents |= frozenset(batch.agent_indexes[~result.accepted].tolist())
-            refilled = select_candidates(committed, candidates, filtered_agents)
-            if refilled != selection and not _find_shortage_before_filter(state, refilled):
-                return compute_round(committed, learner, candidates, early_rows, filtered_agents)
         pause_reason = shortage or result.pause_reason
         step = None if pause_reason else _create_step(committed, result)
         # Once every agent has had a slot, waiting adds nothing: only new gradients can end the pause.

@@ -81,7 +81,7 @@ class Reference:
         if self.check.requires_rollback(version):
             policies = [context.history.get_coefficients(state.safe_version), first, trusted]
             plan = mode.plan_check(CheckPlan(policies, []), rng)._replace(seeds=check_plan.seeds)
-            if not check_version(state, state.safe_version, self._measure_returns(plan)).is_safe:
+            if check_version(state, state.safe_version, self._measure_returns(plan)).is_clearly_unsafe:
                 self.rollback_target = state.trusted_version
 
     def _measure_returns(self, plan: CheckPlan) -> FloatArray:

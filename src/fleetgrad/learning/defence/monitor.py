@@ -31,7 +31,11 @@ class VersionCheck(NamedTuple):
     """The upper confidence bound on that loss, as a fraction of the root-mean-square return."""
     fallback_version: int
     """The better of the trusted and the first version. The safe version may be worse than both."""
-    is_safe: bool
+
+    @property
+    def is_clearly_unsafe(self) -> bool:
+        """Even the lower confidence bound on the loss exceeds what a safe version may lose."""
+        return self.loss_ratio > _SAFE_LOSS_RATIO
 
     def requires_rollback(self, version: int) -> bool:
         age = version - self.state.safe_version
@@ -64,7 +68,7 @@ def check_version(state: OptimizerState, version: int, returns: FloatArray) -> V
         safe_version=version if is_safe else state.safe_version,
     )
     loss_ratio = max(unexplained_loss - margin, 0) / tolerance
-    return VersionCheck(state, loss_ratio, (loss + margin) / magnitude, fallback_version, bool(is_safe))
+    return VersionCheck(state, loss_ratio, (loss + margin) / magnitude, fallback_version)
 
 
 def is_simulator_contradicted(rows: FloatArray, scales: FloatArray, simulator_rows: FloatArray) -> bool:
