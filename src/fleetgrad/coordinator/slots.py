@@ -1,6 +1,6 @@
 """Slots: the one round per window in which an agent's submission can count.
 
-A keyed hash draws the slot anew for every window, so attackers can neither flood a round nor synchronize.
+A keyed hash draws the slot anew for every window, so an attacker can neither flood a round nor move to one.
 Window lengths are committed in advance, so an announced slot moves only if rounds would otherwise pause.
 """
 
