@@ -26,6 +26,25 @@ def test_observed_round_ignores_the_wall_clock_and_follows_time_scale(state):
     assert clock.close_time == pytest.approx(7.4)
 
 
+def test_entry_that_arrives_late_does_not_move_the_close(state):
+    clock = RoundClock(state, 0.0, UNIX_TIME)
+    state = replace(state, round_index=1, round_unix_time=UNIX_TIME + 31, next_close_seconds=29.0)
+    clock.observe_state(state, 45.0, UNIX_TIME + 45)
+    assert clock.close_time == 60
+
+
+@pytest.mark.parametrize("offset_seconds", [-20, 0, 20])
+def test_offset_of_the_wall_clock_does_not_move_the_close_or_outlast_a_new_schedule(state, offset_seconds):
+    clock, close_times = RoundClock(state, 0.0, UNIX_TIME), []
+    for index, (now, close_time) in enumerate([(31, 60), (80, 90), (125, 125), (126, 155)], 1):
+        state = replace(
+            state, round_index=index, round_unix_time=UNIX_TIME + now, next_close_seconds=close_time - now
+        )
+        clock.observe_state(state, now, UNIX_TIME + now + offset_seconds)
+        close_times.append(clock.close_time)
+    assert close_times == [60, 90, 120 if offset_seconds > 0 else 125, 155]
+
+
 def test_admin_entry_does_not_move_the_close(state):
     clock = RoundClock(state, 0.0, UNIX_TIME)
     clock.observe_state(replace(state, head_index=9), 12.0, UNIX_TIME + 12)

@@ -11,15 +11,29 @@ class RoundClock:
     def __init__(self, state: State, now: float, unix_time: float) -> None:
         self._round_index = state.round_index
         self.close_time = now + _estimate_remaining_seconds(state, unix_time)
+        self._delay_seconds = 0.0
+        """After which this process observed the last round's entry."""
 
     def observe_state(self, state: State, now: float, unix_time: float) -> None:
         """Follow the log. Call it as soon as `state` is committed."""
         if state.round_index == self._round_index + 1:
-            self.close_time = now + state.next_close_seconds / state.config.time_scale
+            latest_close_time = now + state.next_close_seconds / state.config.time_scale
+            self._delay_seconds = self._estimate_delay_seconds(state, latest_close_time, unix_time)
+            self.close_time = latest_close_time - self._delay_seconds
         elif state.round_index > self._round_index:  # the entry was not observed when it was committed
             self.close_time = now + _estimate_remaining_seconds(state, unix_time)
         self._round_index = max(self._round_index, state.round_index)
         self.close_time = min(self.close_time, now + _get_max_remaining_seconds(state))
+
+    def _estimate_delay_seconds(self, state: State, latest_close_time: float, unix_time: float) -> float:
+        """A delay counts only as far as both the entry's timestamp and the monotonic clock show it.
+
+        The first alone may be a difference of the wall clocks, and the second alone a new schedule.
+        """
+        round_seconds, age_seconds = get_round_wall_seconds(state), unix_time - state.round_unix_time
+        shift_seconds = latest_close_time - (self.close_time + self._delay_seconds + round_seconds)
+        is_plausible = age_seconds < MAX_OVERDUE_ROUNDS * round_seconds
+        return max(min(age_seconds, shift_seconds), 0.0) if is_plausible else 0.0
 
     def get_earliest_close_time(self, state: State) -> float:
         """After a pause for too few rows, a round may close once its submissions were due to arrive."""
@@ -28,7 +42,7 @@ class RoundClock:
 
     def set_close_time(self, round_index: int, close_time: float) -> None:
         """Adopt the exact time that this process chose, so that commit latency does not accumulate."""
-        self._round_index, self.close_time = round_index, close_time
+        self._round_index, self.close_time, self._delay_seconds = round_index, close_time, 0.0
 
     def choose_next_close_time(self, state: State, start_time: float, now: float) -> float:
         """Keep the schedule by which agents submit. The learner began this close at `start_time`.
