@@ -46,6 +46,7 @@ from fleetgrad.protocol.envelope import (
 )
 from fleetgrad.protocol.messages import (
     MAX_DATAGRAM_SIZE,
+    MAX_SEQUENCE,
     SCHEDULED_SLOT_COUNT,
     DeviceSettings,
     Outcome,
@@ -150,7 +151,11 @@ class Gateway:
             self._responder.refuse_exchange(exchange, reason)
 
     def has_cached_answer(self, exchange: Exchange) -> bool:
-        """Return False if the answer may have to rebuild old versions, which takes milliseconds."""
+        """Return False if the answer may have to rebuild old versions, or read a device's history."""
+        if exchange.request.recovers_sequence:
+            with closing(self._committed.iterate_sequences(exchange.session.agent_index)) as sequences:
+                if next(sequences, 0) > MAX_SEQUENCE // 2:  # otherwise the search reads no other number
+                    return False
         fetch = exchange.request.fetch
         return fetch is None or self._updates.is_cached_fetch(fetch)
 

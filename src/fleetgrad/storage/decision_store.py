@@ -31,6 +31,14 @@ _ONE_KEY_QUERY = _LOOKUP_QUERY.format(source="(SELECT ? AS value)")
 _MANY_KEYS_QUERY = _LOOKUP_QUERY.format(source="json_each(?)")
 
 
+def _iterate_set_bits(bitmap: int) -> Generator[int, None, None]:
+    """Yield the indexes of the set bits of a signed 64-bit integer, highest first."""
+    bitmap %= 1 << 64
+    while bitmap:
+        yield (bit := bitmap.bit_length() - 1)
+        bitmap ^= 1 << bit
+
+
 class ManifestIndex:
     """Finds a key, which is `agent_index << 32 | sequence`, in an entry's sorted manifest."""
 
@@ -137,8 +145,7 @@ class DecisionStore:
             bucket % _BUCKETS_PER_AGENT << 6 | bit
             for is_bitmap, bucket, bitmap in rows
             if is_bitmap and bitmap
-            for bit in reversed(range(64))
-            if bitmap >> bit & 1
+            for bit in _iterate_set_bits(bitmap)
         )
         if [sequence for sequence, _ in decisions] != list(islice(expected_sequences, max_count)):
             raise self._report_damage(agent_index)
