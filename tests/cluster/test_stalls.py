@@ -117,3 +117,12 @@ def test_invalid_entry_is_reported_and_every_earlier_entry_can_be_restored(clust
     with StorageCluster(tmp_path / "restored", cluster.configs[A].archive_path) as restored:
         assert restored.committed == cluster.committed
         restored.assert_recovered()
+
+
+def test_log_is_trimmed_without_the_archiver_of_the_etcd_leader(cluster):
+    leader = cluster.find_etcd_leader()
+    follower = next(name for name in cluster.names if name != leader)
+    for process_name in ("supervisor", "archiver"):
+        cluster.signal_process(leader, process_name, signal.SIGSTOP)
+    cluster.commit_entries(50, [follower])
+    cluster.wait_for_report(follower, lambda report: report.archive and report.archive.trim_index > 40)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import time
 from collections.abc import Sequence
 from typing import NoReturn
 
@@ -12,6 +13,7 @@ from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, CommitLog
 from fleetgrad.storage.etcd_client import EtcdError, MemberStatus
 
 _INTERVAL_SECONDS = 2.0
+_FOLLOWER_INTERVAL_SECONDS = 8.0
 _MIN_RECLAIMABLE_BYTES = 32 << 20
 
 logger = logging.getLogger(__name__)
@@ -53,16 +55,21 @@ async def _reclaim_space(config: ReplicaConfig, log: CommitLog, status: MemberSt
 
 
 async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
-    """The etcd leader's replica trims and compacts for all. Each replica defragments its own file."""
+    """Trim and compact for all replicas, and defragment this replica's file.
+
+    The first two are idempotent. Followers do them too, less often, since the leader's archiver can fail.
+    """
     etcd = archiver.log.etcd
     compacted_revision = previous_revision = 0
+    due_time = time.monotonic() + _FOLLOWER_INTERVAL_SECONDS
     while True:
         # Jitter makes it unlikely that two members block on defragmentation together.
         await asyncio.sleep(_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
         try:
             status = await etcd.get_status()
             revision, previous_revision = previous_revision, status.header.revision
-            if status.leader == status.header.member_id:
+            if status.leader == status.header.member_id or time.monotonic() > due_time:
+                due_time = time.monotonic() + _FOLLOWER_INTERVAL_SECONDS
                 await _trim_log(config, archiver)
                 if revision > compacted_revision:
                     await etcd.compact_history(revision)
