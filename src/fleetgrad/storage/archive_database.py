@@ -12,10 +12,16 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.storage.archive_schema import open_database
 
 _JSON_ENCODER = msgspec.json.Encoder(order="sorted")
+_DAMAGE_ERROR_NAMES = (
+    "SQLITE_ERROR",
+    "SQLITE_IOERR_READ",
+    "SQLITE_IOERR_SHORT_READ",
+    "SQLITE_IOERR_CORRUPTFS",
+)
 
 
 class DamagedArchiveError(FleetgradError, sqlite3.DatabaseError):
-    """The archive's content is wrong. A full or failing disk raises `sqlite3.OperationalError` instead."""
+    """The archive is wrong or unreadable. A failed write raises `sqlite3.OperationalError` instead."""
 
 
 def encode_json(value: Any) -> str:
@@ -30,9 +36,8 @@ def get_damage_report_path(archive_path: Path) -> Path:
 
 def _is_caused_by_content(error: Exception) -> bool:
     # Invalid text has no error code, and a changed schema has the generic one.
-    error_code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR)
     if isinstance(error, sqlite3.OperationalError):
-        return error_code == sqlite3.SQLITE_ERROR
+        return getattr(error, "sqlite_errorname", "SQLITE_ERROR") in _DAMAGE_ERROR_NAMES
     return not isinstance(error, DamagedArchiveError | sqlite3.ProgrammingError)
 
 

@@ -102,7 +102,14 @@ def _connect(path: Path, read_only: bool) -> sqlite3.Connection:
 
 
 def _read_format_version(connection: sqlite3.Connection) -> int:
-    return int(connection.execute("PRAGMA user_version").fetchone()[0])
+    """The header has no checksum, so a later format that damage could explain needs its second copy."""
+    format_version: int = connection.execute("PRAGMA user_version").fetchone()[0]
+    known_versions = range(1, ARCHIVE_FORMAT_VERSION + 1)
+    if format_version in (0, *known_versions, *connection.execute("PRAGMA application_id").fetchone()):
+        return format_version
+    if format_version >> 8 or any((format_version ^ known).bit_count() == 1 for known in known_versions):
+        raise sqlite3.DatabaseError(f"its header has format_version={format_version}, which no release wrote")
+    return format_version
 
 
 def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
@@ -124,7 +131,8 @@ def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
         elif not read_only and format_version < ARCHIVE_FORMAT_VERSION:
             changes = "".join([_FORMAT_1_SCHEMA, _MIGRATION][format_version:])
             connection.executescript(
-                f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; COMMIT;"
+                f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; "
+                f"PRAGMA application_id = {ARCHIVE_FORMAT_VERSION}; COMMIT;"
             )
     except BaseException:
         connection.close()

@@ -127,6 +127,10 @@ class Archiver:
             except ChainError as error:
                 await self._handle_rejection(error)
             except sqlite3.OperationalError as error:
+                if (
+                    error.sqlite_errorcode == sqlite3.SQLITE_READONLY
+                ):  # no read checks the header's write version
+                    raise DamagedArchiveError(f"the archive is not writable: {error}") from error
                 self._report_error(
                     f"cannot write the archive at head_index={self.status.head_index}: {error}"
                 )

@@ -1,6 +1,7 @@
 """Keeping the archiver, and the processes that read the archive, running."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -34,6 +35,15 @@ def _list_reader_arguments(config: ReplicaConfig) -> dict[str, list[str]]:
     }
 
 
+def _read_inodes(archive_path: Path) -> dict[str, int]:
+    """Return the inode of each of the database's files, by the suffix of its name."""
+    inodes = {}
+    for suffix in ("", "-wal", "-shm"):
+        with contextlib.suppress(FileNotFoundError):
+            inodes[suffix] = archive_path.with_name(archive_path.name + suffix).stat().st_ino
+    return inodes
+
+
 class Services:
     def __init__(
         self, config: ReplicaConfig, config_path: Path, lock_descriptor: int, storage_only: bool
@@ -44,7 +54,8 @@ class Services:
         self._arguments = {"archiver": ["fleetgrad.server.archiver"], **reader_arguments}
         self.processes = [MonitoredProcess(name, lock_descriptor) for name in self._arguments]
         self._archiver, *self._readers = self.processes
-        self._archive_inode: int | None = None
+        self._archive_inodes: dict[str, int] = {}
+        """Of the files that the readers use. Empty until they may start."""
 
     async def run(self, get_archive_status: Callable[[], ArchiveStatus | None]) -> None:
         """Restart each process that exits or hangs. Readers start once the archiver serves an entry."""
@@ -61,12 +72,12 @@ class Services:
         for reader in self._readers:
             reader.reap()
         archive_path = self._config.archive_path
-        inode = archive_path.stat().st_ino if archive_path.exists() else None
+        inodes = _read_inodes(archive_path)
         is_damaged = self._archiver.reap() == DAMAGED_ARCHIVE_EXIT_CODE
-        if is_damaged or self._archive_inode not in (None, inode):
-            # An open connection would keep reading the replaced file.
+        if is_damaged or self._archive_inodes.items() - inodes.items():
+            # An open connection would keep reading the deleted or replaced file.
             await asyncio.gather(*(process.stop() for process in self.processes))
-            self._archive_inode = None
+            self._archive_inodes = {}
             if is_damaged:
                 directory = archive_path.parent
                 damaged_path = directory.rename(directory.with_name(f"damaged-archive-{time.time_ns()}"))
@@ -74,9 +85,9 @@ class Services:
                 logger.error("moved the damaged archive to %s; a peer's copy replaces it", damaged_path)
             return
         self._start_if_stopped(self._archiver)
-        if status is not None and status.head_index > 0 and status.file_inode == inode:
-            self._archive_inode = inode
-        if self._archive_inode is not None:
+        if status is not None and status.head_index > 0 and status.file_inode == inodes.get(""):
+            self._archive_inodes = inodes
+        if self._archive_inodes:
             for reader in self._readers:
                 self._start_if_stopped(reader)
 
