@@ -251,3 +251,13 @@ def test_election_ends_when_its_stop_coincides_with_a_request_timeout(cluster):
         assert not election._thread.is_alive()
     finally:
         cluster.signal_process(name, "archiver", signal.SIGCONT)
+
+
+def test_leadership_moves_away_from_a_learner_that_cannot_read_new_entries(cluster):
+    first, second, _ = cluster.configs.values()
+    head_index = len(cluster.committed)
+    with LearnerElection(first, has_entry=lambda index: index <= head_index) as leader:
+        wait_until(lambda: leader.is_leader)
+        cluster.commit_entries(1)
+        with LearnerElection(second) as candidate:
+            wait_until(lambda: candidate.is_leader and not leader.is_leader)

@@ -10,7 +10,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Revocation
+from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Reconfiguration, Revocation
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import compute_round
@@ -179,6 +179,34 @@ def test_stalled_step_times_out_and_its_round_reports_the_cause(replica, block_t
     with pytest.raises(service.StepTimeoutError):
         replica.close_rounds(2)
     assert replica.coordinator.state.pause_reason == "step_failed: the step exceeded timeout_seconds=1.0"
+
+
+def test_leader_that_cannot_read_its_entry_leaves_the_election(replica, monkeypatch):
+    monkeypatch.setattr(service, "COMMIT_TIMEOUT_SECONDS", 0.5)
+    replica.log.append = lambda *arguments: asyncio.sleep(0, True)
+    with pytest.raises(StepError, match="the commit exceeded"):
+        replica.close_rounds()
+
+
+def test_failed_step_is_reported_until_a_whole_round_has_had_none(replica):
+    replica.learner.before_step = lambda: 1 / 0
+    with pytest.raises(StepError):
+        replica.close_rounds()
+    states = [replace(replica.coordinator.state, round_index=index) for index in range(3)]
+    failures = map(replica._service._worker.describe_failure, states)
+    assert ["ZeroDivisionError" in failure for failure in failures] == [True, True, False]
+
+
+def test_shortened_round_ends_the_wait_for_rows(tmp_path):
+    replica = Replica(tmp_path / "archive.sqlite", round_seconds=86_400)
+
+    async def collect_candidates(state, suspected_urls):
+        if state.config.round_seconds > 1:
+            replica.coordinator.commit(Reconfiguration(replace(state.config, round_seconds=0.05)))
+        return []
+
+    replica.collect_candidates = collect_candidates
+    assert replica.close_rounds()[0].pause_reason.startswith("too_few_agents")
 
 
 def test_standby_notices_its_stalled_preparation_before_it_is_elected(replica, block_thread):

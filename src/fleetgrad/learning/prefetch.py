@@ -27,7 +27,7 @@ class CallRunner(Protocol):
     """Runs calls on other instances of `Simulator`."""
 
     def start_calls(self, calls: list[SimulatorCall]) -> list[Callable[[], Any]]:
-        """Return for each call a function that waits for its result, or raises its `FloatingPointError`."""
+        """Return for each call a function that waits for its result, or raises its exception."""
 
     def clear_episodes(self) -> None: ...
 
@@ -61,17 +61,32 @@ class PrefetchingSimulator(Simulator):
 
     def estimate_gradients(self, parameters: FloatArray, block_index: int, batch: MemberBatch) -> FloatArray:
         result = self._results.pop(_get_batch_key("estimate_gradients", parameters, block_index, batch), None)
-        return result[0]() if result else super().estimate_gradients(parameters, block_index, batch)
+        return (
+            self._wait_for_result(result[0])
+            if result
+            else super().estimate_gradients(parameters, block_index, batch)
+        )
 
     def linearize_batch(
         self, parameters: FloatArray, block_index: int, batch: MemberBatch
     ) -> Linearization | None:
         result = self._results.pop(_get_batch_key("linearize_batch", parameters, block_index, batch), None)
-        return result[0]() if result else super().linearize_batch(parameters, block_index, batch)
+        return (
+            self._wait_for_result(result[0])
+            if result
+            else super().linearize_batch(parameters, block_index, batch)
+        )
 
     def get_episodes(self, coefficients: Coefficients, seed: int) -> SampledEpisodes:
         result = self._results.get((coefficients, seed))  # an anchor's result serves several steps
-        return result[0]() if result else super().get_episodes(coefficients, seed)
+        return self._wait_for_result(result[0]) if result else super().get_episodes(coefficients, seed)
+
+    def _wait_for_result(self, wait: Callable[[], Any]) -> Any:
+        try:
+            return wait()
+        except Exception:
+            self._results = {}  # the cause may pass, and has probably failed the other calls too
+            raise
 
     def clear_episodes(self) -> None:
         super().clear_episodes()

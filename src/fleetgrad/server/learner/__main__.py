@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+from collections.abc import Callable
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.connections import create_local_etcd_client, create_session
@@ -24,10 +25,10 @@ WITHDRAWAL_SECONDS = 2 * TAKEOVER_SECONDS
 logger = logging.getLogger(__name__)
 
 
-async def _run_terms(config: ReplicaConfig, service: LearnerService) -> None:
+async def _run_terms(create_election: Callable[[], LearnerElection], service: LearnerService) -> None:
     while True:
         try:
-            with LearnerElection(config) as election:
+            with create_election() as election:
                 await service.close_rounds(election)
         except (StepError, StepTimeoutError) as error:
             logger.error("leaving the election: %s", error)
@@ -43,22 +44,35 @@ async def serve_learner(config: ReplicaConfig) -> None:
     mirror = PendingMirror(follower.archive, server_private_key)
     gateway_urls = [replica.format_url(port) for replica in config.peers for port in replica.gateway_ports]
     gateway_urls += map(config.format_local_url, config.address.gateway_ports)
+    worker = StepWorker(config.archive_path, learner)
+
+    def create_heartbeat() -> Heartbeat:
+        return Heartbeat(get_step_timeout_seconds(follower.state), worker.describe_failure(follower.state))
+
+    def get_priority() -> int:
+        if worker.describe_failure(follower.state):
+            return 0
+        return sum(mirror.is_reachable.get(url, False) for url in gateway_urls)
+
+    def create_election() -> LearnerElection:
+        return LearnerElection(config, lambda index: follower.state.head_index >= index, get_priority)
+
     async with create_session(config) as session, asyncio.TaskGroup() as tasks:
         # An environment's native call can keep the GIL, so that no timeout within this process expires.
-        tasks.create_task(send_heartbeats(lambda: Heartbeat(get_step_timeout_seconds(follower.state))))
+        tasks.create_task(send_heartbeats(create_heartbeat))
         await learner.load_or_exit()
         service = LearnerService(
             follower,
             CommitLog(create_local_etcd_client(config, session)),
             CandidateCollector(session, gateway_urls),
             mirror,
-            StepWorker(config.archive_path, learner),
+            worker,
         )
         tasks.create_task(follower.poll_archive(0.01))
         tasks.create_task(learner.follow_updates())
         for url in gateway_urls:
             tasks.create_task(mirror.poll_gateway(session, url))
-        tasks.create_task(_run_terms(config, service))
+        tasks.create_task(_run_terms(create_election, service))
 
 
 def main() -> None:

@@ -4,6 +4,7 @@ The leader rewrites one etcd key several times a second. A candidate that sees t
 `TAKEOVER_SECONDS` replaces it by compare-and-swap. Two leaders can overlap after a pause or a partition;
 that wastes a learning step and nothing else, because every append is a compare-and-swap on the head.
 A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
+It also replaces a live leader whose priority has been below its own for `PREEMPTION_SECONDS`.
 An etcd lease would be too slow: a new etcd leader restarts every lease (journal/learner-election.md).
 """
 
@@ -13,6 +14,7 @@ import logging
 import secrets
 import threading
 import time
+from collections.abc import Callable
 from typing import Self
 
 from fleetgrad.config.replica import ReplicaConfig
@@ -24,6 +26,8 @@ from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, build_compariso
 HEARTBEAT_SECONDS = 0.15
 SUSPICION_SECONDS = 0.3
 TAKEOVER_SECONDS = 1.2
+PREEMPTION_SECONDS = 8.0
+"""Longer than two learners can differ in noticing that a gateway has failed or returned."""
 MAX_ARCHIVE_DELAY_SECONDS = 3.0
 
 _LEADER_KEY = KEY_PREFIX + b"learner"
@@ -35,6 +39,12 @@ logger = logging.getLogger(__name__)
 
 def _decode_name(heartbeat: bytes | None) -> str | None:
     return heartbeat.partition(b" ")[0].decode() if heartbeat else None
+
+
+def _decode_priority(heartbeat: bytes | None) -> float:
+    """A leader that states none, as before release 0.7.0, is never preempted."""
+    fields = (heartbeat or b"").split()
+    return float(fields[3] if len(fields) > 3 else "inf")
 
 
 async def read_heartbeat(etcd: EtcdClient) -> bytes | None:
@@ -51,10 +61,22 @@ class LearnerElection:
 
     It runs in its own thread, so a learning step that blocks the caller's event loop does not end the
     leadership. A replica whose archive stops following the log cannot commit, so it does not take part.
+
+    Args:
+        has_entry: Returns whether the caller has read the entry at an index.
+        get_priority: Returns how well the caller can close rounds. Both are called in the election's thread.
     """
 
-    def __init__(self, config: ReplicaConfig) -> None:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        has_entry: Callable[[int], bool] = lambda index: True,
+        get_priority: Callable[[], int] = lambda: 0,
+    ) -> None:
         self._config = config
+        self._has_entry = has_entry
+        self._get_priority = get_priority
+        self._preemption_time = float("inf")
         self._thread = threading.Thread(target=lambda: asyncio.run(self._run()), name="election", daemon=True)
         self._stop_requested = threading.Event()
         self._heartbeat: bytes | None = None
@@ -118,7 +140,8 @@ class LearnerElection:
             with contextlib.suppress(EtcdError):
                 head_index = (await log.read_bounds()).head_index
                 status = await archiver.fetch_status()
-                if status and status.head_index >= (previous_head_index or head_index):
+                index = previous_head_index or head_index
+                if status and status.head_index >= index and self._has_entry(index):
                     self._archive_current_time = time.monotonic()
                 previous_head_index = head_index
             await asyncio.sleep(_ARCHIVE_POLL_SECONDS)
@@ -129,9 +152,15 @@ class LearnerElection:
             response = await etcd.read_local(build_get(_LEADER_KEY))
             self._record_heartbeat(response.get_value(0), response.header.raft_term)
             self._is_leader_suspected = is_eligible and time.monotonic() >= self._suspicion_time
-            if not is_eligible or time.monotonic() < self._takeover_time:
+            if is_eligible and self._get_priority() > _decode_priority(self._heartbeat):
+                self._preemption_time = min(self._preemption_time, time.monotonic() + PREEMPTION_SECONDS)
+            else:
+                self._preemption_time = float("inf")
+            if not is_eligible or time.monotonic() < min(self._takeover_time, self._preemption_time):
                 return
-        heartbeat = f"{self._config.name} {self._raft_term} {secrets.token_hex(8)}".encode()
+        heartbeat = (
+            f"{self._config.name} {self._raft_term} {secrets.token_hex(8)} {self._get_priority()}".encode()
+        )
         start_time = time.monotonic()
         response = await etcd.run_transaction(
             build_comparison(_LEADER_KEY, self._heartbeat),
@@ -141,7 +170,7 @@ class LearnerElection:
         )
         stored_heartbeat = heartbeat if response.succeeded else response.get_value(0)
         if stored_heartbeat == heartbeat:
-            self._renewal_time = start_time
+            self._renewal_time, self._preemption_time = start_time, float("inf")
         self._record_heartbeat(stored_heartbeat, response.header.raft_term)
 
     def _record_heartbeat(self, heartbeat: bytes | None, raft_term: int) -> None:

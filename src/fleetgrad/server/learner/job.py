@@ -22,6 +22,7 @@ from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.learner.reseeding import ReseedingLearner
 from fleetgrad.server.learner.simulator_pool import SimulatorPool
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.supervisor.reports import get_job_problem_path
@@ -71,9 +72,14 @@ class JobLearner:
         return self._load_learner().prepare_rows(context, base_versions)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
-        self.prepare_step(context)  # an overloaded learner closes rounds without a separate preparation
-        self._stepped_round_index = context.round_index
-        return self._load_learner().compute_step(context, batch)
+        try:
+            self.prepare_step(context)  # an overloaded learner closes rounds without a separate preparation
+            self._stepped_round_index = context.round_index
+            return self._load_learner().compute_step(context, batch)
+        except Exception:
+            with self._lock:
+                self._learner = None  # the environment's objects may stay broken after their cause has ended
+            raise
 
     def _load_learner(self) -> IncrementalLearner:
         with self._lock:
@@ -88,8 +94,9 @@ class JobLearner:
                 job = load_job(stored_job, state.spec)
                 arguments = job.config.learning, job.basis, job.task
                 self._pool = SimulatorPool(Simulator(*arguments), create_simulator)
-                self._learner = create_learner(
-                    *arguments, self._seed, PrefetchingSimulator(*arguments, self._pool)
+                simulator = PrefetchingSimulator(*arguments, self._pool)
+                self._learner = ReseedingLearner(
+                    partial(create_learner, *arguments, simulator=simulator), self._seed
                 )
                 self._job_index = state.job_index
             return self._learner

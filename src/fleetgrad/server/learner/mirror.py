@@ -5,7 +5,6 @@ the default size falls to about the minimum row count (journal/pending-mirror.md
 """
 
 import asyncio
-import contextlib
 import time
 
 import aiohttp
@@ -22,7 +21,7 @@ from fleetgrad.storage.archive import Archive
 MAX_MIRRORED_ROUND_SIZE = 1000
 """In larger rounds the adversary bound has a smaller tail, so two replicas alone hold enough rows."""
 _POLLS_PER_ROUND = 20
-_MIN_INTERVAL_SECONDS = 0.35
+_MIN_INTERVAL_SECONDS, _MAX_INTERVAL_SECONDS = 0.35, 2.0
 _MAX_DUTY_CYCLE = 0.05
 
 
@@ -37,6 +36,8 @@ class PendingMirror:
         self._candidates: dict[tuple[int, int], Candidate] = {}
         self._block_index = archive.state.active_block
         self._pruned_index = archive.head_index
+        self.is_reachable: dict[str, bool] = {}
+        """By gateway URL: whether its last poll succeeded."""
 
     def add_candidates(self, block_index: int, candidates: list[Candidate]) -> None:
         """Keep `candidates` until they are decided, even if their gateway restarts without them."""
@@ -69,15 +70,21 @@ class PendingMirror:
             candidates = []
             if estimate_round_size(state) <= MAX_MIRRORED_ROUND_SIZE:
                 start_time = time.monotonic()
-                with contextlib.suppress(*FETCH_ERRORS):
+                try:
                     candidates = await fetch_candidates(
                         session, url, CandidateQuery(None, state.active_block)
                     )
                     response_seconds = time.monotonic() - start_time
+                    self.is_reachable[url] = True
+                except FETCH_ERRORS:
+                    self.is_reachable[url] = False
             else:  # The connection stays open, so that the next pull needs no TLS handshake.
-                await fetch_document(session, url + STATUS_PATH, GatewayStatus, MAX_WAIT_SECONDS)
+                status = await fetch_document(session, url + STATUS_PATH, GatewayStatus, MAX_WAIT_SECONDS)
+                self.is_reachable[url] = status is not None
             self.add_candidates(state.active_block, candidates)
             interval_seconds = max(get_round_wall_seconds(state) / _POLLS_PER_ROUND, _MIN_INTERVAL_SECONDS)
             # One slow response is no sign of load: it may have spanned a pause of either process.
             busy_seconds, previous_seconds = min(response_seconds, previous_seconds), response_seconds
-            await asyncio.sleep(max(interval_seconds, busy_seconds / _MAX_DUTY_CYCLE))
+            await asyncio.sleep(
+                max(min(interval_seconds, _MAX_INTERVAL_SECONDS), busy_seconds / _MAX_DUTY_CYCLE)
+            )

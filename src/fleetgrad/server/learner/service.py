@@ -26,7 +26,7 @@ from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
 from fleetgrad.server.learner.mirror import PendingMirror, estimate_round_size
-from fleetgrad.server.learner.worker import StepWorker
+from fleetgrad.server.learner.worker import StepError, StepWorker
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
 
@@ -43,10 +43,12 @@ MIN_EARLY_ROUND_SIZE = 500
 MIN_STEP_TIMEOUT_SECONDS = 30.0
 APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
+COMMIT_TIMEOUT_SECONDS = 20.0
+"""For all attempts to append a computed entry and to read it from the archive."""
 LATE_WAIT_SHARE = 0.1
 """Of a round: how much longer late gateways are awaited if the round would pause without them."""
 _ROW_POLLS_PER_ROUND = 120
-_MIN_ROW_POLL_SECONDS = 0.1
+_MIN_ROW_POLL_SECONDS, _MAX_ROW_POLL_SECONDS = 0.1, 1.0
 
 Result = TypeVar("Result")
 
@@ -186,6 +188,9 @@ class LearnerService:
                 if action is not None:
                     self._record_commit(action, times)
                 return
+            is_committing = isinstance(action, AppendEntry | WaitForEntry)
+            if is_committing and time.monotonic() - times.step_end_time > COMMIT_TIMEOUT_SECONDS:
+                raise StepError(f"the commit exceeded timeout_seconds={COMMIT_TIMEOUT_SECONDS}")
             if isinstance(action, PullCandidates):
                 self._follower.refresh_state()
                 if self._follower.clock.get_earliest_close_time(self._follower.state) > time.monotonic():
@@ -208,6 +213,7 @@ class LearnerService:
             case WaitForRows(state):
                 round_seconds = get_round_wall_seconds(state)
                 wait_seconds = max(round_seconds / _ROW_POLLS_PER_ROUND, _MIN_ROW_POLL_SECONDS)
+                wait_seconds = min(wait_seconds, _MAX_ROW_POLL_SECONDS)  # `round_seconds` may be shortened
                 if time.monotonic() + wait_seconds > times.due_time + ROW_WAIT_ROUNDS * round_seconds:
                     return False
                 self._worker.start_preparation(state)

@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 
 class StepError(FleetgradError):
-    """The learning algorithm raised an exception."""
+    """This learner cannot close the round, so another replica should try."""
 
 
 @contextlib.contextmanager
@@ -46,14 +46,25 @@ class _GuardedLearner:
     def __init__(self, learner: Learner) -> None:
         self._learner = learner
         self._failed_version: int | None = None
+        self.last_failure = (0, "")
+        """The round, and the name of the exception."""
+
+    @contextlib.contextmanager
+    def _record_failure(self, context: StepContext) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self.last_failure = context.round_index, type(error).__name__
+            raise
 
     def prepare_step(self, context: StepContext) -> None:
-        with _log_preparation_failure(context.parent_version):
+        with _log_preparation_failure(context.parent_version), self._record_failure(context):
             self._learner.prepare_step(context)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         try:
-            return self._learner.compute_step(context, batch)
+            with self._record_failure(context):
+                return self._learner.compute_step(context, batch)
         except sqlite3.DatabaseError:
             raise
         except Exception as error:
@@ -88,6 +99,12 @@ class StepWorker:
     def preparation_duty_cycle(self) -> float:
         """The share of the time since the last preparation began that it took."""
         return self.last_preparation_seconds / (time.monotonic() - self._preparation_start_time)
+
+    def describe_failure(self, state: State) -> str:
+        """Return an empty string unless a preparation or a step failed in the open or the previous round."""
+        round_index, cause = self._learner.last_failure
+        is_recent = cause and state.round_index <= round_index + 1
+        return f"the learner's step fails with {cause}; see the replica's log" if is_recent else ""
 
     def start_preparation(self, state: State) -> None:
         """Start the work that needs no gradients, unless it is running or done for `state`."""
