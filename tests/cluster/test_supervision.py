@@ -1,6 +1,7 @@
 """What the supervisor does for an operator: bounding the log, and reporting a process that cannot start."""
 
 import os
+import re
 import signal
 import sys
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.deployment.verification import verify_replicas
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.supervisor.log_file import MAX_LOG_BYTES, ROTATED_LOG_COUNT, get_log_path, rotate_log
@@ -89,3 +91,31 @@ def test_working_directory_provides_plug_ins_but_replaces_no_standard_module(tmp
         wait_until(
             lambda: "\nfleetgrad_evaluated_return " in fetch_public_page(admin.replicas[0], "/metrics")[1]
         )
+
+
+@pytest.mark.cluster
+@pytest.mark.slow
+def test_storage_only_replica_is_named_and_verified(tmp_path):
+    prefixes = {"replica-2": ["sh", "-c", 'exec "$@" --storage-only', "sh"]}
+    with LocalCluster(tmp_path / "cluster", JOB, command_prefixes=prefixes) as cluster:
+        admin = AdminClient(cluster.layout.directory)
+        wait_until(lambda: admin.get_status().replicas[2].state == "storage_only")
+        assert verify_replicas(cluster.layout.directory).is_valid
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_learner_that_reaches_more_gateways_takes_over(tmp_path):
+    cluster = LocalCluster(tmp_path / "cluster", JOB)
+    first, second, third = cluster.configs["replica-0"].replicas
+    for replica, peer in ((first, second), (second, first)):
+        # The supervisor's port serves none of a gateway's paths, so these two cannot pull from each other.
+        path, setting = cluster.config_paths[replica.name], rf"(gateway_ports = \[\s*){peer.gateway_ports[0]}"
+        text, change_count = re.subn(setting, rf"\g<1>{peer.supervisor_port}", path.read_text())
+        assert change_count == 1
+        path.write_text(text)
+    with cluster:
+        cluster.stop_replicas(third.name)
+        wait_until(lambda: cluster.find_learner_leader() != third.name)
+        cluster.start_replica(third.name)
+        wait_until(lambda: cluster.find_learner_leader() == third.name)

@@ -1,6 +1,6 @@
 """Verifying a copy of the log from its first entry, in constant memory."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -10,6 +10,8 @@ from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.update_codec import decode_update
+from fleetgrad.server.admin.api import ReadReplicaEntries
+from fleetgrad.server.admin.documents import STORAGE_ONLY_STATE
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 
 _REPLICA_TIMEOUT_SECONDS = 5.0
@@ -64,6 +66,14 @@ def verify_log(pages: Iterable[list[bytes]], checks_policies: bool = True) -> Lo
     return LogSummary(state.head_index, state.head_hash.hex(), state.version, version_count)
 
 
+def _iterate_archiver_pages(client: AdminClient, replica_name: str, last_index: int) -> Iterator[list[bytes]]:
+    entry_count = 0
+    while entry_count < last_index:
+        page = client.send_request(ReadReplicaEntries(replica_name, entry_count + 1), list[bytes])
+        yield page[: last_index - entry_count]
+        entry_count += len(page)
+
+
 def verify_replicas(directory: Path) -> VerificationReport:
     """Verify every replica's archive up to the current head.
 
@@ -73,10 +83,13 @@ def verify_replicas(directory: Path) -> VerificationReport:
     head_index = cluster_client.get_head_index()
     verified_log: LogSummary | None = None
     results = []
+    states = {replica.name: replica.state for replica in cluster_client.get_status().replicas}
     for replica in cluster_client.replicas:
-        pages = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, replica.name).iterate_entry_pages(
-            1, head_index
-        )
+        if states.get(replica.name) == STORAGE_ONLY_STATE:
+            pages = _iterate_archiver_pages(cluster_client, replica.name, head_index)
+        else:
+            client = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, replica.name)
+            pages = client.iterate_entry_pages(1, head_index)
         try:
             log = verify_log(pages, checks_policies=verified_log is None)
         except (ChainError, InputError, UnavailableError) as error:

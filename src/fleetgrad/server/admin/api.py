@@ -65,6 +65,13 @@ class ReadEntries(_Request):
     max_count: PageSize
 
 
+class ReadReplicaEntries(_Request):
+    """One batch from another replica's archiver. A storage-only replica has no admin process."""
+
+    replica_name: str
+    first_index: Index
+
+
 class ListVersions(_Request):
     max_version: Index | None
     max_count: PageSize
@@ -221,6 +228,7 @@ Request = (
     | GetServerKey
     | ListOutcomes
     | ListSuspects
+    | ReadReplicaEntries
     | LogQuery
     | DeviceQuery
     | WriteRequest

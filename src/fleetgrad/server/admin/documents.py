@@ -6,6 +6,7 @@ import msgspec
 
 from fleetgrad.coordinator.entries import Rollout
 
+STORAGE_ONLY_STATE = "storage_only"
 UNREPORTED_RELEASE = "0.4.0 or earlier"
 
 
@@ -33,12 +34,12 @@ class PolicyDocument(msgspec.Struct, frozen=True):
 class ReplicaStatus(msgspec.Struct, frozen=True):
     name: str
     state: str
-    """`serving`, `degraded`, `waiting`, `catching_up`, `no_quorum` or `unreachable`.
+    """`serving`, `storage_only`, `degraded`, `waiting`, `catching_up`, `no_quorum` or `unreachable`.
 
-    A degraded replica has a gateway worker that does not serve, or cannot run the job.
+    A degraded replica has a process that fails or hangs, or a damaged archive, or cannot run the job.
     """
     detail: str
-    """What a recovering replica waits for, or why a replica cannot run the job."""
+    """What a recovering replica waits for, or why a replica is degraded."""
     lag_entries: int | None
     """How far its archive is behind, or None if its archiver did not answer."""
     pending_agent_count: int

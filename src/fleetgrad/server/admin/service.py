@@ -100,6 +100,8 @@ class AdminService:
             return await self._reader.run_query(
                 list_suspects, request, self._reports.list_faults(), expired_indexes
             )
+        if isinstance(request, api.ReadReplicaEntries):
+            return await self._monitor.fetch_entries(request.replica_name, request.first_index)
         if isinstance(request, api.GetServerKey):
             return self._get_server_key(request.includes_private_key)
         if isinstance(request, api.GetStatus):

@@ -102,7 +102,9 @@ export function listProblems(dashboard, suspects) {
   const { status, rollout, round_overdue_seconds: overdueSeconds } = dashboard;
   const rounds = dashboard.rounds.slice(-CURRENT_ROUND_COUNT);
   const isStalled = status.has_quorum && overdueSeconds > 5;
-  const failedNames = status.replicas.filter(({ state, detail }) => state !== "serving" || detail).map(({ name }) => name);
+  const failedNames = status.replicas
+    .filter(({ state, detail }) => !["serving", "storage_only"].includes(state) || detail)
+    .map(({ name }) => name);
   const rollback = dashboard.events.find((event) => event.is_automatic && dashboard.unix_time - event.unix_time < ROLLBACK_NOTICE_SECONDS);
   const evaluation = findCurrentGain(dashboard);
   const unstoppedCount = rollout?.unstopped_count ?? 0;

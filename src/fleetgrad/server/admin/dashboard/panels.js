@@ -116,11 +116,12 @@ function drawReturns({ returns, events, thermostat_return: thermostatReturn }) {
 
 function getReplicaColor({ state, detail }, hasQuorum) {
   if (state === "unreachable" || state === "no_quorum") return "red";
-  return state === "serving" && !detail && hasQuorum ? "green" : "amber";
+  return ["serving", "storage_only"].includes(state) && !detail && hasQuorum ? "green" : "amber";
 }
 
 function describeRole({ name, state }, leader) {
   if (state === "unreachable") return "does not answer";
+  if (state === "storage_only") return "storage only";
   if (state !== "serving") return "not fully serving";
   return name === leader ? "active learner" : "standby";
 }

@@ -116,6 +116,9 @@ class Monitor:
     async def collect_status(self, has_quorum: bool) -> ClusterStatus:
         return await self._collector.collect_status(self._follower.state, has_quorum)
 
+    async def fetch_entries(self, replica_name: str, first_index: int) -> list[bytes]:
+        return await self._collector.fetch_entries(replica_name, first_index)
+
     def _get_overdue_seconds(self) -> float:
         wait_seconds = ROW_WAIT_ROUNDS * get_round_wall_seconds(self._follower.state)
         return max(time.monotonic() - self._follower.clock.close_time - wait_seconds, 0.0)

@@ -9,10 +9,13 @@ import aiohttp
 from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
+from fleetgrad.errors import InputError
 from fleetgrad.server.admin import documents
+from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.queries.device_queries import count_devices
 from fleetgrad.server.admin.queries.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.queries.reader import ArchiveReader
+from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_local_etcd_client, fetch_document
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
 from fleetgrad.server.learner.election import read_leader_name
@@ -21,6 +24,7 @@ from fleetgrad.server.supervisor.reports import REPORT_PATH, ReplicaReport, Repl
 from fleetgrad.storage.commit_log import EtcdError
 
 PROBE_TIMEOUT_SECONDS = 0.5
+_ENTRIES_TIMEOUT_SECONDS = 10.0
 
 
 def summarize_workers(workers: list[GatewayStatus | None]) -> str:
@@ -54,6 +58,15 @@ class StatusCollector:
         url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
         return await fetch_document(self._session, url, ReplicaReport, PROBE_TIMEOUT_SECONDS)
 
+    async def fetch_entries(self, replica_name: str, first_index: int) -> list[bytes]:
+        replica = next((r for r in self._config.replicas if r.name == replica_name), None)
+        if replica is None:
+            raise InputError(f"replica_name={replica_name!r} is not a replica of this cluster")
+        archiver = ArchiverClient(self._session, self._format_url(replica, replica.archiver_port))
+        if not (entries := await archiver.fetch_entries(first_index, _ENTRIES_TIMEOUT_SECONDS)):
+            raise UnavailableError(f"the archiver of {replica_name} sent no entry at index={first_index}")
+        return entries
+
     async def fetch_leader_name(self) -> str | None:
         with contextlib.suppress(EtcdError):
             return await read_leader_name(create_local_etcd_client(self._config, self._session))
@@ -67,6 +80,8 @@ class StatusCollector:
         archive = report.archive if report else None
         state, detail = summarize_workers(workers), ""
         if report:
+            if "admin" not in report.processes:
+                state = documents.STORAGE_ONLY_STATE
             if (report.job_problem or report.process_problem) and state == "serving":
                 state = "degraded"
             problems = filter(None, (report.detail, report.job_problem, report.process_problem))
