@@ -94,3 +94,27 @@ def test_task_that_raises_for_one_episode_gets_other_episodes(compute_step, monk
 
     monkeypatch.setattr(GymnasiumTask, "start_episodes", fail_for_first_seed)
     assert compute_step().delta.any()
+
+
+@pytest.mark.parametrize("failure", ["reward", "observation", "step", "reset"])
+def test_one_failed_episode_in_a_hundred_is_omitted(compute_step, monkeypatch, failure):
+    reset, step = PendulumEnv.reset, PendulumEnv.step
+
+    def reset_or_fail(environment, *, seed, options):
+        environment.fails = seed % 100 == 7
+        if environment.fails and failure == "reset":
+            raise ArithmeticError
+        return reset(environment, seed=seed)
+
+    def step_or_fail(environment, action):
+        result = list(step(environment, action))
+        if environment.fails and failure == "step":
+            raise ArithmeticError
+        if environment.fails:
+            result[["observation", "reward"].index(failure)] *= np.nan
+        return tuple(result)
+
+    monkeypatch.setattr(PendulumEnv, "reset", reset_or_fail)
+    monkeypatch.setattr(PendulumEnv, "step", step_or_fail)
+    result = compute_step()
+    assert result.delta.any() and np.isfinite(list(result.diagnostics.values())).all()

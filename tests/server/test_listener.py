@@ -8,6 +8,7 @@ import pytest
 
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin_client import AdminClient
+from tests.cluster.harness import wait_until
 from tests.server.harness import JOB, fetch_public_page, run_command
 
 DESCRIPTOR_LIMIT = 400
@@ -30,4 +31,5 @@ def test_stop_commits_while_idle_connections_fill_a_port(tmp_path):
                         connections.enter_context(socket.create_connection(address, 30))
                 run_command(cluster.layout.directory, "rollout", "set", 0)
                 assert admin.get_rollout().fraction == 0
-                assert fetch_public_page(admin.replicas[0], "/healthz")[0] == 200
+                assert fetch_public_page(replica, "/healthz")[0] == 200
+                wait_until(lambda process=process: process.num_fds() < DESCRIPTOR_LIMIT / 2, 30)

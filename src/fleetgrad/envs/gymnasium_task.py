@@ -1,6 +1,7 @@
 """Any Gymnasium environment as a `Task`: one environment instance per row."""
 
 import atexit
+import logging
 import math
 import re
 import weakref
@@ -31,6 +32,10 @@ _TUNING_ROW_COUNT = 16
 _TUNING_STEP_COUNT = 12_000
 """Bounds rows times horizon times action_size, so that the search does not delay a run's first result."""
 _SAMPLE_ROW_COUNT = 4
+_MAX_FAILED_FRACTION = 0.125
+"""Of a batch of the learner's simulator. More failed episodes than this are no rare divergence."""
+
+logger = logging.getLogger(__name__)
 
 
 def _drain_environments(environments: dict[int, Environment], release: Callable[[Environment], None]) -> None:
@@ -39,22 +44,52 @@ def _drain_environments(environments: dict[int, Environment], release: Callable[
 
 
 class GymnasiumEpisodes:
-    def __init__(self, task: "GymnasiumTask", environments: list[Environment], seeds: list[int]) -> None:
+    """Up to `max_failure_count` episodes that raise or diverge end with a reward of NaN. Others raise."""
+
+    def __init__(
+        self, task: "GymnasiumTask", environments: list[Environment], seeds: list[int], max_failure_count: int
+    ) -> None:
         self._task = task
         self._running = dict(enumerate(environments))
         self._step_count = 0
+        self._remaining_failure_count = max_failure_count
+        self._failed_rows: list[int] = []
+        """Those whose reward of NaN the next return of `step` has."""
         self.raw_observations = np.empty((len(environments), len(task.observation_names)))
         weakref.finalize(self, _drain_environments, self._running, task.release_environment).atexit = False
-        for row, environment in self._running.items():
+        for row, seed in enumerate(seeds):
             try:
-                result = environment.reset(seed=seeds[row])
-            except TypeError as error:
-                if "argument 'seed'" not in str(error) and "reset()" not in str(error):
-                    raise
-                raise InputError(
-                    f"environment {task.name!r}: {error}; expected reset(self, *, seed=None, options=None)"
-                ) from error
-            self._store_observation(row, self._require_tuple("reset", result, 2)[0])
+                self._reset_row(row, seed)
+            except Exception as error:  # an environment's code can raise anything
+                self._fail_row(row, error)
+        self._fail_diverged_rows("observation", self.raw_observations)
+
+    def _reset_row(self, row: int, seed: int) -> None:
+        try:
+            result = self._running[row].reset(seed=seed)
+        except TypeError as error:
+            if "argument 'seed'" not in str(error) and "reset()" not in str(error):
+                raise
+            raise InputError(
+                f"environment {self._task.name!r}: {error}; expected reset(self, *, seed=None, options=None)"
+            ) from error
+        self._store_observation(row, self._require_tuple("reset", result, 2)[0])
+
+    def _fail_row(self, row: int, error: Exception) -> None:
+        if not self._remaining_failure_count:
+            raise error
+        logger.warning("omitting a failed episode of the simulator: %r", error)
+        self._remaining_failure_count -= 1
+        self._failed_rows.append(row)
+        self.raw_observations[row] = self._task.observation_offsets
+        if row in self._running:
+            self._task.close_environment(self._running.pop(row))  # `reset` may not repair it
+
+    def _fail_diverged_rows(self, name: str, values: FloatArray) -> None:
+        """`_require_finite` reports the rows that remain."""
+        if self._remaining_failure_count and not (is_finite := np.isfinite(values)).all():
+            for row in np.flatnonzero(~is_finite.all(axis=1))[: self._remaining_failure_count].tolist():
+                self._fail_row(row, FloatingPointError(f"non-finite {name} at step={self._step_count}"))
 
     def _require_tuple(self, method_name: str, result: Any, length: int) -> tuple[Any, ...]:
         if not (isinstance(result, tuple) and len(result) == length):
@@ -94,15 +129,23 @@ class GymnasiumEpisodes:
         rewards, finished = np.zeros(len(actions)), np.ones(len(actions), np.bool_)
         self._step_count += 1
         for row, environment in list(self._running.items()):
-            result = self._require_tuple("step", environment.step(native_actions[row]), 5)
-            observation, reward, is_terminated, is_truncated, _ = result
-            self._store_observation(row, observation)
-            rewards[row] = self._convert_values("reward", reward, np.asarray, 1).item()
+            try:
+                result = self._require_tuple("step", environment.step(native_actions[row]), 5)
+                observation, reward, is_terminated, is_truncated, _ = result
+                self._store_observation(row, observation)
+                rewards[row] = self._convert_values("reward", reward, np.asarray, 1).item()
+            except Exception as error:
+                self._fail_row(row, error)
+                continue
             if is_terminated or is_truncated or self._step_count == self._task.horizon:
                 self._task.release_environment(self._running.pop(row))
             else:
                 finished[row] = False
-        return self._require_finite("reward", rewards), finished
+        self._fail_diverged_rows("observation or reward", np.column_stack([self.raw_observations, rewards]))
+        failed_rows, self._failed_rows = self._failed_rows, []
+        self._require_finite("reward", np.delete(rewards, failed_rows))
+        rewards[failed_rows], finished[failed_rows] = np.nan, True
+        return rewards, finished
 
 
 def _check_interface(name: str, environment: Environment) -> None:
@@ -181,10 +224,12 @@ class GymnasiumTask:
             )
         self.release_environment(sample)
         sampler = self._sample_observations if scales_by_samples else None
-        self._offsets, self._scales = choose_scaling(config, flat_space, sampler)
+        self.observation_offsets, self._scales = choose_scaling(config, flat_space, sampler)
         self.observation_schema = {
             name: ObservationField("element of the flattened observation", float(offset), float(scale))
-            for name, offset, scale in zip(self.observation_names, self._offsets, self._scales, strict=True)
+            for name, offset, scale in zip(
+                self.observation_names, self.observation_offsets, self._scales, strict=True
+            )
         }
 
     def _sample_observations(self, step_count: int | None) -> FloatArray:
@@ -201,7 +246,7 @@ class GymnasiumTask:
         return np.nan_to_num(np.concatenate(samples), posinf=0, neginf=0)
 
     def scale_observations(self, observations: FloatArray) -> FloatArray:
-        scaled: FloatArray = ((observations - self._offsets) / self._scales).astype(np.float32)
+        scaled: FloatArray = ((observations - self.observation_offsets) / self._scales).astype(np.float32)
         return scaled
 
     def convert_actions(self, actions: FloatArray | IntArray) -> Any:
@@ -223,7 +268,11 @@ class GymnasiumTask:
     def release_environment(self, environment: Environment) -> None:
         if self._is_reusable:
             self._idle_environments.append(environment)
-        elif self._open_environments.pop(id(environment), None) is not None:
+        else:
+            self.close_environment(environment)
+
+    def close_environment(self, environment: Environment) -> None:
+        if self._open_environments.pop(id(environment), None) is not None:
             environment.close()
 
     def start_episodes(
@@ -240,7 +289,8 @@ class GymnasiumTask:
         ]
         # 32-bit seeds, because environments often pass them on to libraries with that limit.
         seeds = derive_keys(member_keys, episode_seeds) >> np.uint64(32)
-        return GymnasiumEpisodes(self, environments, seeds.tolist())
+        max_failure_count = int(_MAX_FAILED_FRACTION * len(seeds)) if population == "simulator" else 0
+        return GymnasiumEpisodes(self, environments, seeds.tolist(), max_failure_count)
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
         return [self.name] * len(member_indexes)
