@@ -1,5 +1,7 @@
 """The files that `fleetgrad cluster init` writes: one per replica, administrator and fleet."""
 
+import contextlib
+import ipaddress
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -21,6 +23,12 @@ OptionalHex128 = Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{32})?$")]
 
 def format_url(host: str, port: int, scheme: str = "https") -> str:
     return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+
+
+def is_loopback_host(host: str) -> bool:
+    with contextlib.suppress(ValueError):
+        return ipaddress.ip_address(host).is_loopback
+    return host == "localhost"
 
 
 class ReplicaEndpoints(Section, frozen=True):

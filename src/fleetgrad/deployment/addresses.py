@@ -8,7 +8,12 @@ import socket
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from fleetgrad.config.replica import MAX_GATEWAY_WORKER_COUNT, REPLICA_COUNTS, ReplicaEndpoints
+from fleetgrad.config.replica import (
+    MAX_GATEWAY_WORKER_COUNT,
+    REPLICA_COUNTS,
+    ReplicaEndpoints,
+    is_loopback_host,
+)
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.sockets import LOOPBACK_HOST
 
@@ -41,9 +46,8 @@ def select_listen_host(host: str) -> str:
     """A loopback replica stays private. Any other listens on all interfaces, as `host` may be translated."""
     if host == "localhost":
         return LOOPBACK_HOST
-    with contextlib.suppress(ValueError):
-        if ipaddress.ip_address(host).is_loopback:
-            return host
+    if is_loopback_host(host):
+        return host
     return "::" if ":" in host else "0.0.0.0"
 
 

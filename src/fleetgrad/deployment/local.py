@@ -25,7 +25,7 @@ from fleetgrad.server.sockets import LOOPBACK_HOST
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.processes import PROCESS_NAME_VARIABLE, create_parent_death_hook
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport, fetch_replica_reports
-from fleetgrad.storage.etcd_binary import find_etcd_binary
+from fleetgrad.storage.etcd_binary import find_etcd_binary, get_default_etcd_prefix
 
 Result = TypeVar("Result")
 
@@ -110,7 +110,9 @@ class LocalCluster:
         """Start a stopped or killed replica, without waiting for it."""
         if name in self._supervisors:
             raise FleetgradError(f"{name} is already running")
-        prefix = self._command_prefixes.get(name, ())
+        # A replica in a network namespace does not listen on loopback, so it looks for etcd only on PATH.
+        search_path = os.pathsep.join([*os.get_exec_path(), str(get_default_etcd_prefix() / "bin")])
+        prefix = ["/usr/bin/env", f"PATH={search_path}", *self._command_prefixes.get(name, ())]
         arguments = (self.config_paths[name], self._storage_only, prefix, create_parent_death_hook())
         self._supervisors[name] = self._spawner.submit(launcher.start_supervisor, *arguments).result()
 

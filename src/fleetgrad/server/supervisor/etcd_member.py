@@ -49,7 +49,7 @@ from fleetgrad.server.supervisor.reports import (
     fetch_replica_reports,
 )
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
-from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit
+from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit, set_connection_timeouts
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, HangWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
@@ -61,6 +61,8 @@ _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 2.0
 _ELECTION_TIMEOUTS_BEFORE_RECONNECTION = 6
+_MIN_PEER_TIMEOUT_MS = 5000
+"""etcd's own timeout for peer connections, which 3.5 does not apply."""
 _REQUEST_FAILURE_DETAIL = "etcd has not accepted a request yet; the replica's log has the cause"
 
 logger = logging.getLogger(__name__)
@@ -184,6 +186,7 @@ class EtcdMember:
         await self._update_marker(peers)
         await self._kill_if_hung(status, peers)
         await self._stop_if_stalled(peers)
+        self._set_peer_timeouts()
         is_blocked = await self._is_blocked(status)
         if self._process.is_running and self._connection_watchdog.detect_stall(is_blocked, peers):
             logger.warning("stopping etcd: its connections have not recovered from a partition")
@@ -210,6 +213,14 @@ class EtcdMember:
                 with contextlib.suppress(EtcdError):  # the rejoining replica may remove it first
                     await remove_replaced_voter(self._etcd, self._config)
         return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
+
+    def _set_peer_timeouts(self) -> None:
+        """etcd then dials throughout a partition, and is connected as soon as it ends."""
+        if pid := self._process.get_report().pid:
+            ports = {replica.etcd_peer_port for replica in self._config.replicas}
+            set_connection_timeouts(
+                pid, ports, max(_MIN_PEER_TIMEOUT_MS, 2 * self._config.election_timeout_ms)
+            )
 
     async def _is_blocked(self, status: MemberStatus | None) -> bool:
         """Return whether the member cannot commit. After a partition, only a write shows that."""

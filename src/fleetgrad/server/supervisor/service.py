@@ -61,7 +61,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
     config = load_replica_config(config_path)
     configure_logging(config.name, "supervisor")
     os.umask(0o077)
-    binary = await find_etcd_binary()
+    binary = await find_etcd_binary(config.listen_host)
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)

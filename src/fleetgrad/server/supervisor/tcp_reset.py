@@ -1,7 +1,6 @@
-"""Making a child's exit reset its TCP connections.
+"""Ending the TCP connections of a child that a partition has left silent.
 
-After a partition, a peer's etcd may be blocked in a write to such a connection. A FIN does not end that
-write, so the peer would accept no new stream until its next retransmission.
+etcd 3.5 keeps such a connection until the kernel's next retransmission, up to two minutes later.
 """
 
 import contextlib
@@ -9,26 +8,51 @@ import ctypes
 import logging
 import os
 import socket
+import stat
 import struct
-
-import psutil
+from collections.abc import Collection, Iterator
 
 _PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 """System calls of Linux 5.6. Some builds of Python wrap the first, and none the second."""
 _LINGER_WITHOUT_TIMEOUT = struct.pack("ii", 1, 0)
+_KEEPALIVE_SECONDS = 1
 
 logger = logging.getLogger(__name__)
 
 
-def reset_connections_at_exit(pid: int) -> None:
-    """If the system forbids access to the child's sockets, only recovery is slower."""
+def _iterate_connections(pid: int) -> Iterator[socket.socket]:
+    """Yield a duplicate of each TCP socket. If the system forbids that, only recovery is slower."""
     call_kernel = ctypes.CDLL(None, use_errno=True).syscall
-    with contextlib.suppress(OSError, psutil.Error), contextlib.ExitStack() as resources:
+    with contextlib.suppress(OSError), contextlib.ExitStack() as resources:
         process_descriptor = call_kernel(_PIDFD_OPEN, pid, 0)
         resources.callback(os.close, process_descriptor)
-        for connection in psutil.Process(pid).net_connections("tcp"):
-            if (descriptor := call_kernel(_PIDFD_GETFD, process_descriptor, connection.fd, 0)) < 0:
-                logger.debug("cannot reset fd=%d: %s", connection.fd, os.strerror(ctypes.get_errno()))
-                continue
-            with socket.socket(fileno=descriptor) as duplicate:
-                duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_WITHOUT_TIMEOUT)
+        for name in os.listdir(f"/proc/{pid}/fd"):
+            if (descriptor := call_kernel(_PIDFD_GETFD, process_descriptor, int(name), 0)) < 0:
+                logger.debug("cannot access fd=%s: %s", name, os.strerror(ctypes.get_errno()))
+            elif not stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                os.close(descriptor)
+            else:
+                with socket.socket(fileno=descriptor) as duplicate:
+                    if duplicate.proto == socket.IPPROTO_TCP:
+                        yield duplicate
+
+
+def reset_connections_at_exit(pid: int) -> None:
+    """A FIN does not end a peer's blocked write, so it would accept no stream until its retransmission."""
+    for connection in _iterate_connections(pid):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_WITHOUT_TIMEOUT)
+
+
+def set_connection_timeouts(pid: int, ports: Collection[int], timeout_ms: int) -> None:
+    """Make the kernel end each connection from or to `ports` once its other host is silent for `timeout_ms`.
+
+    The other host's kernel answers the keepalive probes, so an idle or slow process is not affected.
+    """
+    for connection in _iterate_connections(pid):
+        with contextlib.suppress(OSError):  # It listens, or is not connected.
+            if connection.getpeername()[1] in ports or connection.getsockname()[1] in ports:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+                for option in (socket.TCP_KEEPINTVL, socket.TCP_KEEPIDLE):
+                    if connection.getsockopt(socket.IPPROTO_TCP, option) != _KEEPALIVE_SECONDS:
+                        connection.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_SECONDS)
