@@ -71,12 +71,13 @@ class RandomWalkLearner:
 class World:
     """The coordinator. A background agent submits in every round, so each round commits a version."""
 
-    def __init__(self, spec=SPEC, **settings):
+    def __init__(self, spec=SPEC, initial_update=b"", **settings):
         defaults = {"min_active_agents": 1, "min_accepted_count": 1, "max_adversary_fraction": 0}
         self.spec, self.config = spec, CoordinatorConfig(**defaults | settings)
         self.now = 0.0
         self.archive = Archive(IN_MEMORY)
-        self.archive.append_entries([create_entry(None, Genesis(b"{}", spec, self.config), 0.0)])
+        genesis = Genesis(b"{}", spec, self.config, initial_update=initial_update)
+        self.archive.append_entries([create_entry(None, genesis, 0.0)])
         self.learner = RandomWalkLearner()
         self.gateways = [Gateway(self.archive, SERVER_PRIVATE_KEY) for _ in range(REPLICA_COUNT)]
         self.dead_replicas = set()

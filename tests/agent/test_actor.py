@@ -9,6 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fleetgrad.agent.actor import Actor
+from fleetgrad.agent.input_check import InputCheck
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.thermostat import Thermostat
 from fleetgrad.errors import InputError
@@ -17,6 +18,7 @@ from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.network import select_actions
+from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.harness import SMALL_SPEC
 
 SPEC = replace(SMALL_SPEC, action_std=0.02)  # small enough that no sample is clipped
@@ -142,3 +144,13 @@ def test_invalid_settings_are_refused():
         Actor(BASIS, 1, 1.0)
     with pytest.raises(InputError, match=r"shape \(2,\), expected \(3,\)"):
         Actor(BASIS, 2, 1.0).select_action(None, np.zeros(2))
+
+
+def test_fault_discards_the_batch_even_if_it_ends_before_the_batch(monkeypatch):
+    faults = [DeviceFault.INVALID_SENSOR, *[DeviceFault.NONE] * 3]
+    monkeypatch.setattr(InputCheck, "end_episode", lambda _: faults.pop(0))
+    actor, has_gradients = Actor(BASIS, 3), []
+    for reward in range(4):
+        run_episode(actor, create_policy(1), [reward] * 100)
+        has_gradients.append(actor.source.has_gradient(1))
+    assert has_gradients == [False, False, False, True]

@@ -1,11 +1,18 @@
 """The byte budget, measured at the link and not by the agent's own meter."""
 
+import contextlib
+import random
+from itertools import pairwise
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from fleetgrad.agent.channel import HTTP_IPV6_OVERHEAD, UDP_IPV6_OVERHEAD, Channel, get_icmp_error_size
+from fleetgrad.agent.controller import Agent
+from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import RefusalReason
+from fleetgrad.protocol.messages import RefusalReason, Request, Submission
 from tests.agent.harness import HOUR, Controller, World
 
 DISTURBANCES = st.tuples(
@@ -109,3 +116,46 @@ def test_path_that_loses_only_submissions_costs_less_than_twice_the_normal_traff
 def test_budget_too_small_for_an_exchange_is_refused():
     with pytest.raises(InputError, match="byte_budget=4999"):
         Controller(World(), byte_budget=4999)
+
+
+@pytest.mark.parametrize("byte_budget", [5000, 7000, 10_000, 15_000, 30_000])
+def test_submissions_leave_a_small_budget_room_for_an_hourly_fetch(byte_budget):
+    world = World(min_window_rounds=4)
+    controller = Controller(world, byte_budget=byte_budget)
+    world.run_for(4 * HOUR)
+    times = [time for time, request in controller.requests if request.fetch] + [world.now]
+    assert max(end - start for start, end in pairwise(times)) <= HOUR + 2 * BUDGET_RETRY_SECONDS
+    assert controller.transmitted
+
+
+@pytest.mark.parametrize("byte_budget", [5000, 6000, 7000])
+def test_budget_holds_when_each_copy_of_a_submission_causes_an_icmp_error(byte_budget):
+    identity = Controller(World()).identity
+    channel, byte_count = Channel(identity, UDP_IPV6_OVERHEAD, random.Random(0)), 0
+    request = Request(identity.spec.fingerprint, 0, submission=Submission(1, 0, {0: bytes(1000)}))
+    while transmission := channel.seal_request(request, None, byte_budget, False, 0):
+        byte_count += len(transmission.datagram) + UDP_IPV6_OVERHEAD.per_datagram
+        byte_count += 2 * get_icmp_error_size(transmission.datagram, UDP_IPV6_OVERHEAD)
+    assert 0 < byte_count <= byte_budget
+
+
+@pytest.mark.parametrize("overhead", [UDP_IPV6_OVERHEAD, HTTP_IPV6_OVERHEAD])
+def test_every_accepted_budget_allows_the_first_fetch(overhead):
+    identity = Controller(World()).identity
+    for byte_budget in range(5000, 12_000, 50):
+        with contextlib.suppress(*[InputError] * (byte_budget < 5300)):
+            assert Agent(identity, 0, byte_budget=byte_budget, overhead=overhead).poll(0), byte_budget
+
+
+@pytest.mark.parametrize(("restart_count", "interval_seconds"), [(60, 5), (200, 1), (200, 20)])
+def test_agent_contributes_within_an_hour_after_a_restart_loop_in_an_outage(restart_count, interval_seconds):
+    world = World()
+    device = Controller(world)
+    world.run_until(device.count_applied, HOUR)
+    world.dead_replicas = {0, 1, 2}
+    for _ in range(restart_count):
+        device.start_agent()
+        world.run_for(interval_seconds)
+    world.dead_replicas, applied_count = set(), device.count_applied()
+    world.run_for(HOUR)
+    assert device.count_applied() > applied_count

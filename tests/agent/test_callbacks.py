@@ -2,14 +2,18 @@
 
 import select
 import socket
+import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from fleetgrad.agent import callbacks
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
+from fleetgrad.errors import FleetgradError
 from fleetgrad.policy.basis import BlockBasis
 from tests.agent.harness import SMALL_SPEC, World
 from tests.agent.test_settings import PROVISIONED, update_job
@@ -24,13 +28,15 @@ def raise_exit(*arguments):
     raise SystemExit
 
 
-def assert_runtime_follows_the_cluster(directory, source=None, listener=None):
+def assert_runtime_follows_the_cluster(directory, source=None, listener=None, is_ready=lambda: True):
     world = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1)
     gateway, version = ScriptedGateway(world), update_job(world, PROVISIONED)
 
     def serve_until(expected):
         deadline = time.monotonic() + 30
-        while not (policy := runtime.policy) or (policy.version, policy.may_act) != expected:
+        while (
+            not (policy := runtime.policy) or (policy.version, policy.may_act) != expected or not is_ready()
+        ):
             assert time.monotonic() < deadline
             if select.select([udp_socket], [], [], 0.01)[0]:
                 datagram, address = udp_socket.recvfrom(2048)
@@ -70,3 +76,24 @@ def test_failing_listener_hides_no_stop_and_no_rollback(tmp_path, caplog, name):
 def test_failing_source_hides_no_stop_and_no_rollback(tmp_path, name, value):
     source = type("Source", (), {"provide_gradient": raise_error, name: value})()
     assert_runtime_follows_the_cluster(tmp_path, source)
+
+
+def test_blocking_source_hides_no_stop_and_no_rollback(tmp_path, monkeypatch):
+    def provide_gradient(request):
+        requests.append(request)
+        is_released.wait(60)
+
+    requests, is_released = [], threading.Event()
+    monkeypatch.setattr(callbacks, "_CLOSE_TIMEOUT_SECONDS", 0, raising=False)
+    assert_runtime_follows_the_cluster(
+        tmp_path, SimpleNamespace(provide_gradient=provide_gradient), is_ready=lambda: requests
+    )
+    is_released.set()
+    assert len(requests) == 1
+
+
+def test_runtime_that_has_exited_is_not_entered_again(tmp_path):
+    with AgentRuntime(create_identity(World(SMALL_SPEC)), tmp_path, BlockBasis(SMALL_SPEC)) as runtime:
+        pass
+    with pytest.raises(FleetgradError, match="cannot be entered again"), runtime:
+        pass

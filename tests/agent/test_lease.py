@@ -158,3 +158,40 @@ def test_overdue_poll_reports_the_expiry_before_it_sends_a_request(device):
     device.record_permission = lambda _name, is_permitted, _now: events.append(is_permitted)
     device.agent.poll(device.agent.next_poll_time + LEASE_SECONDS)
     assert events[:2] == [False, "request"]
+
+
+def test_stop_is_saved_soon_after_a_read_only_disk_recovers(device):
+    world, device.store.error_number, device.has_gradients = device.world, errno.EROFS, False
+    world.commit_entry(Revocation([device.agent_index]))
+    world.run_until(lambda: device.agent.refusal_reason, HOUR)
+    device.store.error_number = 0
+    world.run_for(6)
+    restart_offline(device)
+    assert not may_act(device)
+
+
+def test_stop_arrives_within_an_hour_on_a_slow_link_with_long_windows():
+    world = World(SMALL_SPEC, round_seconds=8 * HOUR)
+    device = Controller(world, delay_seconds=600, jitter=0)
+    world.run_for(2 * HOUR)
+    request_count = len(device.requests)
+    world.run_until(lambda: len(device.requests) > request_count, 2 * HOUR)
+    world.run_for(601)
+    world.commit_entry(create_rollout(0.0))
+    world.run_until(lambda: not may_act(device), HOUR)
+
+
+def test_revocation_of_a_stopped_device_is_saved_on_a_full_disk(device):
+    def write_document(name, document):
+        if document and sum(text != "{}" for text in device.store.texts.values()) >= file_count:
+            raise OSError(errno.ENOSPC, "cannot write")
+        MemoryStore.write(device.store, name, document)
+
+    device.world.commit_entry(create_rollout(0.0))
+    device.world.run_until(lambda: not may_act(device), 600)
+    file_count, device.store.write = len(device.store.texts) - 1, write_document
+    device.world.commit_entry(Revocation([device.agent_index]))
+    device.world.run_until(lambda: device.agent.refusal_reason, HOUR)
+    restored = Controller(World(SMALL_SPEC), store=device.store)
+    restored.world.run_until(restored.count_applied, HOUR)
+    assert not may_act(restored)

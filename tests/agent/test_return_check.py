@@ -42,3 +42,11 @@ def test_lower_returns_cause_only_a_trial_unless_the_fallback_is_better(fallback
     actor = Actor(BASIS, 0)
     assert run_episodes(actor, create_returns(-10, -7, 20)) == [1] * 20
     assert run_episodes(actor, create_returns(fallback_return, -30, 40)) == [1] * 3 + [0, 1] * 4 + [1] * 29
+
+
+@pytest.mark.parametrize("missing_indexes", [[3], [10], [44], range(43, 51)], ids=str)
+def test_missing_returns_do_not_end_the_refusal_of_a_harmful_policy(missing_indexes):
+    actor, returns = Actor(BASIS, 0), create_returns(-10, -30, 83)
+    run_episodes(actor, create_returns(-10, -7, 20))
+    returns[missing_indexes] = math.nan
+    assert run_episodes(actor, returns) == [1] * 3 + ([0, 1] * 4 + [0] * 32) * 2

@@ -12,6 +12,7 @@ from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.network import select_actions
 from fleetgrad.protocol.messages import RefusalReason, Reply
 from tests.agent.harness import HOUR, REPLICA_COUNT, SMALL_SPEC, Controller, MemoryStore, World
@@ -210,3 +211,11 @@ def test_failing_listener_does_not_hide_a_rollback():
     with pytest.raises(OSError, match="cannot write"):
         world.run_for(HOUR)
     assert device.agent.policy.version >= world.archive.find_rollback_version()
+
+
+def test_actor_reports_the_older_version_of_its_batch():
+    actor, activities = Actor(BASIS, episode_count=2), []
+    for version in (1, 2, 3):
+        run_episode(actor, Policy(version, Coefficients(SMALL_SPEC.block_size)), reward=version)
+        activities.append(actor.source.activity.name)
+    assert activities == ["LATEST_VERSION", "OLDER_VERSION", "LATEST_VERSION"]

@@ -130,3 +130,27 @@ def test_replica_is_unroutable_only_while_the_kernel_has_no_route(dns_records, m
         patch.setattr(socket.socket, "connect", Mock(side_effect=OSError(errno.ENETUNREACH, "unreachable")))
         assert not replica_route.is_routable()
     assert replica_route.is_routable()
+
+
+def test_name_is_unroutable_from_a_failed_lookup_until_it_resolves(dns_records, clock):
+    replica_route = route.Route("replica", 7400)
+    with pytest.raises(socket.gaierror):
+        replica_route.choose_endpoints(b"nonce")
+    assert not replica_route.is_routable()
+    dns_records.append(IPV4)
+    assert replica_route.is_routable()
+
+
+def test_lookup_that_fails_after_a_round_trip_is_rarely_repeated(clock, monkeypatch):
+    def fail_lookup(*arguments, **options):
+        clock.now += 0.5
+        raise socket.gaierror("unknown name")
+
+    monkeypatch.setattr(socket, "getaddrinfo", lookup := Mock(side_effect=fail_lookup))
+    replica_route = route.Route("replica", 7400)
+    with pytest.raises(socket.gaierror):
+        replica_route.choose_endpoints(b"nonce")
+    while clock.now < 3600:
+        clock.now += 0.5
+        assert not replica_route.is_routable()
+    assert lookup.call_count == 12

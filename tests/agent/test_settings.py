@@ -98,3 +98,11 @@ def test_largest_reply_with_settings_fits_a_datagram():
     reply = messages.Reply(bytes(8), schedule, outcomes=outcomes, part=part, settings=settings)
     assert len(encode_reply(reply)) + REPLY_OVERHEAD <= messages.MAX_DATAGRAM_SIZE
     assert decode_reply(encode_reply(reply)) == reply
+
+
+def test_first_version_of_the_first_job_is_installed_with_its_settings():
+    world = World(SMALL_SPEC)
+    update_job(world, PROVISIONED)
+    device = RecordingController(world)
+    world.run_until(lambda: device.policies, 60)
+    assert device.policies[0].settings == PROVISIONED

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.c_client.harness import CDevice, PythonDevice
+
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "clients" / "c"
 SANITIZER_FLAGS = "-O1 -g -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all"
 
@@ -36,3 +38,14 @@ def release_directory(tmp_path_factory):
 @pytest.fixture(scope="session")
 def sanitized_directory(tmp_path_factory):
     return build_programs(tmp_path_factory.mktemp("sanitized"), f"CFLAGS={SANITIZER_FLAGS}")
+
+
+@pytest.fixture(params=["python", "c"])
+def client(request, gateway, tmp_path):
+    """Each of the two clients, connected to the module's `gateway`."""
+    if request.param == "python":
+        yield PythonDevice(gateway)
+        return
+    program = request.getfixturevalue("sanitized_directory") / "fleetgrad-client"
+    with CDevice(program, tmp_path, gateway) as device:
+        yield device

@@ -5,10 +5,13 @@ import signal
 
 import pytest
 
+from fleetgrad.agent.controller import Agent
+from fleetgrad.agent.store import FileStore
 from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent.harness import SMALL_SPEC, World
+from tests.agent.test_settings import PROVISIONED, update_job
 from tests.c_client.harness import CDevice, ScriptedGateway
 
 STOP_LINE = {"may_act": False, "lease_seconds": 0}
@@ -176,3 +179,26 @@ def test_revocation_on_a_full_disk_outlasts_a_cluster_that_lost_it(device):
     device.gateway = create_gateway()
     device.gateway.world.commit_round()
     assert not fetch_policy(device)["may_act"]
+
+
+def test_first_fetch_prints_the_settings_of_the_first_job(new_device):
+    update_job(new_device.world, PROVISIONED)
+    assert tuple(fetch_policy(new_device)["reward_weights"]) == PROVISIONED.reward_weights
+
+
+def test_python_agent_recovers_from_the_state_of_the_c_program(device):
+    agent = Agent(device.identity, 0, store=FileStore(device.state_directory))
+    for now in range(60):
+        for transmission in agent.poll(now):
+            for reply in device.gateway.exchange_datagram(transmission.datagram):
+                agent.receive(reply, now)
+    assert agent.policy.version == 1
+
+
+def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device):
+    world = World(SMALL_SPEC, round_seconds=0.02, min_window_rounds=1, max_version_lag=6, rotation_versions=3)
+    new_device.world, new_device.gateway = world, ScriptedGateway(world)
+    for _ in range(6):
+        world.commit_round()
+    fetch_policy(new_device)
+    assert new_device.submit_gradient(new_device.write_gradient(0, 2)).status == 0

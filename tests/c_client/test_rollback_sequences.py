@@ -3,22 +3,12 @@
 import pytest
 
 from tests.agent.harness import World
-from tests.c_client.harness import CDevice, PythonDevice, ScriptedGateway
+from tests.c_client.harness import ScriptedGateway
 
 
 @pytest.fixture
 def gateway():
     return ScriptedGateway(World(rotation_versions=1, max_version_lag=1, min_window_rounds=1))
-
-
-@pytest.fixture(params=["python", "c"])
-def device(request, gateway, tmp_path):
-    if request.param == "python":
-        yield PythonDevice(gateway)
-        return
-    program = request.getfixturevalue("sanitized_directory") / "fleetgrad-client"
-    with CDevice(program, tmp_path, gateway) as device:
-        yield device
 
 
 @pytest.mark.parametrize(
@@ -34,15 +24,15 @@ def device(request, gateway, tmp_path):
     ],
     ids=",".join,
 )
-def test_no_rolled_back_version_acts_after_a_reply_has_reported_the_rollback(gateway, device, steps):
+def test_no_rolled_back_version_acts_after_a_reply_has_reported_the_rollback(gateway, client, steps):
     gateway.world.commit_round()
-    assert list(device.iterate_permitted_versions())[-1] == 1
+    assert list(client.iterate_permitted_versions())[-1] == 1
     for _ in range(40):  # an update of two fetches
         gateway.world.commit_round()
     gateway.steps = list(steps)
     for _ in range(2):
         versions = []
-        for version in device.iterate_permitted_versions():
+        for version in client.iterate_permitted_versions():
             assert version is None or version >= gateway.reported_rollback_version
             versions.append(version)
         assert gateway.reported_rollback_version

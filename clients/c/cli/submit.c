@@ -68,7 +68,10 @@ static void create_submission(udp_connection *connection, const float *gradient,
                         "have been applied; fetch, and compute a new one",
                         base_version, MAX_HISTORY_COUNT);
     uint16_t block_indexes[2];
-    size_t gradient_count = fg_select_blocks(model, &schedule, base_version, block_indexes);
+    uint64_t head_version = connection->store->session->highest_version_seen;
+    if (head_version < base_version)
+        head_version = base_version;
+    size_t gradient_count = fg_select_blocks(model, &schedule, head_version, block_indexes);
     float *block_gradient = allocate_zeroed(model->block_size, sizeof(float));
     uint8_t *buffer = allocate_zeroed(gradient_count, model->encoded_gradient_size);
     fg_block_gradient gradients[2];

@@ -28,7 +28,7 @@ enum {
     FG_MAX_QUERY_COUNT = 4,
     FG_MAX_FETCH_PART_COUNT = 8,
     FG_PART_SIZE = 1008,
-    FG_MAX_HIDDEN_LAYER_COUNT = 16,
+    FG_MAX_HIDDEN_LAYER_COUNT = 64,
 };
 
 typedef enum {
@@ -246,7 +246,8 @@ void fg_apply_settings(fg_model *model, const fg_settings *settings);
 uint64_t fg_get_slot_round(const fg_schedule *schedule, size_t slot_index);
 
 /* Writes, in ascending order, the block of `base_version`, and the next one if it can become active before
- * that version is stale. Returns 1 or 2. */
+ * that version is stale. Returns 1 or 2.
+ * Pass highest_version_seen if that is higher: earlier blocks are past. */
 size_t fg_select_blocks(const fg_model *model, const fg_schedule *schedule, uint64_t base_version,
                         uint16_t block_indexes[2]);
 
@@ -273,7 +274,7 @@ uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 
 typedef struct {
     uint32_t episode_count, remaining_count;
-    double mean, variance, cumulative_drop, policy_advantage;
+    double mean, variance, cumulative_drop, policy_advantage, fallback_return;
 } fg_return_check;
 
 /* Returns false if the next episode must run the fallback. */

@@ -1,3 +1,4 @@
+#include <float.h>
 #include <math.h>
 
 #include "fleetgrad.h"
@@ -23,9 +24,12 @@ void fg_record_reference(fg_return_check *check, double episode_return) {
 }
 
 void fg_record_episode(fg_return_check *check, double episode_return) {
-    if (check->remaining_count > 0) { /* A trial with a missing return ends without a refusal. */
-        check->policy_advantage += fg_allows_policy(check) ? episode_return : -episode_return;
-        if (--check->remaining_count == TRIAL_EPISODE_COUNT) check->policy_advantage = 0;
+    if (check->remaining_count > 0) {
+        double advantage = episode_return - check->fallback_return;
+        if (!fg_allows_policy(check)) check->fallback_return = episode_return;
+        else if (isfinite(advantage)) check->policy_advantage += advantage;
+        /* Without a complete pair of returns, the refusal stays. */
+        if (--check->remaining_count == TRIAL_EPISODE_COUNT) check->policy_advantage = -DBL_MIN;
         if (check->remaining_count > 0) return;
         if (check->policy_advantage < 0) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
         check->policy_advantage = 0;

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.agent.input_check import InputCheck
+from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
@@ -21,6 +21,7 @@ from fleetgrad.protocol.messages import DeviceActivity
 
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
+_POLICY_ACTIVITIES = {DeviceActivity.LATEST_VERSION, DeviceActivity.OLDER_VERSION}
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +57,7 @@ class Actor:
         self._parameters = basis.initial_parameters
         self._batch: list[list[_Step]] = []
         """The episodes so far, including the current one. Empty while the actor does not explore."""
+        self._has_batch_fault = False
         self._check = ReturnCheck()
         self._input_check = InputCheck()
         self._rewards: list[float] = []
@@ -99,7 +101,9 @@ class Actor:
             else:
                 actions = select_actions(self._spec, self._parameters, observations)
         is_valid = np.isfinite(observations).all() and np.isfinite(actions).all()
-        self._set_activity(DeviceActivity.LATEST_VERSION if is_valid else DeviceActivity.FAULTY)
+        is_older = self._policy is not None and self._policy.version < policy.version
+        activity = DeviceActivity.OLDER_VERSION if is_older else DeviceActivity.LATEST_VERSION
+        self._set_activity(activity if is_valid else DeviceActivity.FAULTY)
         return np.asarray(actions[0]) if is_valid else None
 
     def record_reward(self, reward: float) -> None:
@@ -111,15 +115,19 @@ class Actor:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
+        is_policy_episode = bool(self._activities) and self._activities <= _POLICY_ACTIVITIES
         if self._activities == {DeviceActivity.OFF}:
             self._check.record_reference(sum(self._rewards))
-        elif self._activities in ({DeviceActivity.LATEST_VERSION}, {DeviceActivity.REFUSING}):
+        elif is_policy_episode or self._activities == {DeviceActivity.REFUSING}:
             self._check.record_episode(sum(self._rewards))
         self._rewards, self._activities = [], set()
         fault = self._input_check.end_episode()
         if fault and fault != self.source.fault:
             logger.error("the actor withholds its gradients: fault=%s", fault.name)
         self.source.fault = fault
+        self._has_batch_fault = bool(fault) or (self._has_batch_fault and len(self._batch) > 1)
+        if self._has_batch_fault and sum(map(len, self._batch)) > WINDOW_STEP_COUNT:
+            self._batch = []  # no later check covers all of its steps
         if self._policy is None or len(self._batch) < self._episode_count:
             return
         episodes, self._batch = list(filter(_is_finite, self._batch)), []

@@ -37,6 +37,10 @@ _REFUSAL_SIZE = 54
 _ICMP_HEADER_SIZE = 8
 _MAX_COPY_COUNT = 2
 """The budget holds if the network delivers each datagram at most this often, within one timeout."""
+_MAX_RESTORED_SHARE = 0.85
+_RESTORED_WINDOW_SECONDS = (HOUR_SECONDS - MAX_ROUND_TRIP_SECONDS) / 2
+"""A restart counts reservations as used for 85 minutes. Those of this window may take only the share above,
+so neither they nor that limit block requests for more than half as long."""
 _MAX_COUNTER = 2**32 - 1
 _MAX_RESTORED_COUNTER = _MAX_COUNTER // 2
 """Only a misused key takes the counter past this. With a new key it must start again, or it would run out."""
@@ -114,6 +118,15 @@ class Channel:
         """What a padded fetch of one part commits of the budget."""
         return (1 + _MAX_COPY_COUNT) * self.max_part_bytes + self._replay_refusal_bytes
 
+    @property
+    def max_submission_exchange_bytes(self) -> int:
+        return self.max_part_bytes + _MAX_REPLY_SIZE_WITHOUT_PART + sum(self._overhead)
+
+    def get_max_fetch_bytes(self, part_count: int) -> int:
+        """Return what any fetch of `part_count` parts can commit of the budget."""
+        further_bytes = (part_count - 1) * _MAX_COPY_COUNT * self.max_part_bytes
+        return self.padded_exchange_bytes + self._overhead.per_exchange + further_bytes
+
     def has_old_replica(self, now: float) -> bool:
         """Return True if a replica recently refused the report. Its release has no parity parts either."""
         return now < self._report_resume_time
@@ -129,7 +142,7 @@ class Channel:
         """Return the bytes reserved for replies that are no longer awaited, and probably lost."""
         byte_counts = [sent.reserved_bytes for sent in self._sent.values() if sent.timeout_time == math.inf]
         # On a slow link, one restart leaves many reservations, and smaller fetches would cost round trips.
-        return sum(byte_counts) + (0 if self.link.is_slow else self.meter.sum_restored_bytes(now))
+        return sum(byte_counts) + (0 if self.link.is_slow else self.meter.sum_restored_reservations(now))
 
     def seal_request(
         self, request: Request, base: Policy | None, byte_limit: float, is_hedge: bool, now: float
@@ -145,8 +158,14 @@ class Channel:
             if self.needs_padding(now):
                 plaintext = plaintext.ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
         reserved_bytes = _MAX_COPY_COUNT * reserved_bytes + self._replay_refusal_bytes
+        error_bytes = get_icmp_error_size(plaintext, self._overhead) + REQUEST_OVERHEAD
+        reserved_bytes = max(reserved_bytes, _MAX_COPY_COUNT * error_bytes)
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
         if self.meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
+            return None
+        restored_bytes = self.meter.sum_restored_reservations(now - _RESTORED_WINDOW_SECONDS)
+        total_reserved_bytes = restored_bytes + self.meter.reserved_bytes + reserved_bytes
+        if restored_bytes and total_reserved_bytes > _MAX_RESTORED_SHARE * byte_limit:
             return None
         self._counter = request.counter
         self.meter.record_bytes(sent_bytes, now)

@@ -67,8 +67,6 @@ class Agent:
 
         `get_unix_time` only shortens a saved lease by the time for which the agent did not run.
         """
-        if byte_budget < _MIN_BYTE_BUDGET:
-            raise InputError(f"byte_budget={byte_budget} is below the minimum of {_MIN_BYTE_BUDGET}")
         rng = rng or random.Random()
         self.identity = identity
         self.refusal_reason: RefusalReason | None = None
@@ -76,9 +74,11 @@ class Agent:
         self._listener = listener or AgentListener()
         self._channel = channel = Channel(identity, overhead, rng)
         self._planner = planner = SlotPlanner(channel.link, compute_seconds, rng)
-        self._sync = sync = PolicySync(identity.spec)
+        self._sync = sync = PolicySync(identity.spec, identity.server_public_key)
         self._outbox = outbox = Outbox()
         self._sender = sender = Sender(identity, channel, sync, outbox, self._listener, byte_budget)
+        if byte_budget < (min_byte_budget := max(_MIN_BYTE_BUDGET, sender.min_byte_budget)):
+            raise InputError(f"byte_budget={byte_budget} is below the minimum of {min_byte_budget}")
         chain = UpdateChain(sync)
         self._fetcher = Fetcher(sync, chain, planner, channel, sender)
         self._submitter = Submitter(outbox, sync, planner, channel.link, sender)
@@ -122,6 +122,8 @@ class Agent:
         send_time = max(send_time, self._channel.link.resume_time)
         send_time = min(send_time, self._submitter.next_repeat_time)
         lease_time = self._expiry_time if self._sync.may_act else math.inf
+        if self._persistence is not None:
+            lease_time = min(lease_time, self._persistence.retry_time)
         return min(send_time, lease_time, self._submitter.next_gradient_time, self._channel.next_timeout_time)
 
     def get_metered_bytes(self, now: float) -> int:

@@ -66,7 +66,10 @@ class Fetcher:
             self._continue_download(self._sync.download, now)
 
     def handle_reply(self, sent: SentRequest, reply: Reply, now: float) -> None:
-        self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
+        # The next reply must arrive within the interval after this one was served.
+        delay_seconds = (now - sent.sent_time) / 2
+        self._refetch_time = sent.sent_time + _MAX_FETCH_INTERVAL_SECONDS - delay_seconds
+        self._sender.record_fetch_reply()
         if reply.part is None:
             return
         self._chain.record_head(sent, reply)
@@ -109,12 +112,14 @@ class Fetcher:
 
     def _fetch_latest(self, is_planned: bool, now: float) -> None:
         link, verified = self._link, self._sync.verified
-        self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
         if predicts_versions := self._should_predict_versions(now):
             rotations = self._chain.predict_rotations(verified.version, now - 2 * link.deviation_seconds)
             self._downloader.request_predicted_download(rotations, now)
         fetch = self._create_fetch(is_planned, now)
-        if fetch is None or (is_planned and self._sender.is_over_pace(now)):
+        if fetch is None:
+            self._refetch_time = now + _MAX_FETCH_INTERVAL_SECONDS
+            return
+        if is_planned and now < self._refetch_time and self._sender.is_over_pace(now):
             return  # a gradient of an older policy is worth more than none at the end of the hour
         follows_download = fetch.base_version > max(verified.version, self._last_base_version)
         self._last_base_version = fetch.base_version

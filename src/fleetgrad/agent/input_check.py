@@ -23,7 +23,7 @@ from fleetgrad.protocol.messages import DeviceFault
 _SCHEMAS = {len(s): s for s in (OBSERVATION_SCHEMA, ALL_YEAR_OBSERVATION_SCHEMA, HOME_OBSERVATION_SCHEMA)}
 _EQUIPMENT_FIELDS = ("compressor", "resistance_heater", "furnace")
 """If all are 0, the home has nothing with which to follow a setpoint in this hour."""
-_WINDOW_STEP_COUNT, _STUCK_STEP_COUNT, _MIN_CONTRADICTION_COUNT = 96, 46, 8
+WINDOW_STEP_COUNT, _STUCK_STEP_COUNT, _MIN_CONTRADICTION_COUNT = 96, 46, 8
 _MAX_INVALID_SHARE = 0.25
 # These four are in K. The last two are relative to the preferred temperature.
 _MAX_STUCK_CHANGE = 0.01
@@ -72,9 +72,9 @@ class InputCheck:
     """Judges the most recent steps. Unless they are a building's, they need only be finite."""
 
     def __init__(self) -> None:
-        self._invalid_steps: deque[tuple[bool, bool]] = deque(maxlen=_WINDOW_STEP_COUNT)
+        self._invalid_steps: deque[tuple[bool, bool]] = deque(maxlen=WINDOW_STEP_COUNT)
         """Whether the observation and the reward were not finite."""
-        self._hours: deque[list[float]] = deque(maxlen=_WINDOW_STEP_COUNT)
+        self._hours: deque[list[float]] = deque(maxlen=WINDOW_STEP_COUNT)
         """Without the last hour of each episode, whose reward has a credit for stored heat."""
         self._previous: dict[str, float] | None = None
         self._setpoint = self._reward = math.nan

@@ -18,10 +18,12 @@ class ByteMeter:
 
     def __init__(self) -> None:
         self.reserved_bytes = 0
-        self._buckets: dict[int, int] = {}
+        self._buckets: dict[float, int] = {}
         """Bytes by the end time of their bucket."""
         self._releases: list[tuple[float, int]] = []
         """A heap of (time, reserved bytes that are released then)."""
+        self._restored_reservations: list[tuple[float, int]] = []
+        """(time of the last possible reply, bytes) of earlier processes. `_buckets` has them too."""
 
     def reserve_until(self, byte_count: int, time: float) -> None:
         self.reserved_bytes += byte_count
@@ -44,13 +46,18 @@ class ByteMeter:
         buckets = self._buckets.copy()  # another thread may be recording
         return sum([count for time, count in buckets.items() if start_time <= time <= end_time])
 
-    def sum_restored_bytes(self, now: float) -> int:
-        """Return the bytes of the replies to earlier processes that may still arrive."""
-        return sum([count for time, count in self._buckets.items() if time > now + _BUCKET_SECONDS])
+    def sum_restored_reservations(self, start_time: float) -> int:
+        """Return the reservations of earlier processes whose replies can arrive after `start_time`."""
+        return sum([count for time, count in self._restored_reservations if time > start_time])
 
     def to_document(self, now: float) -> Document:
         ages = [[math.floor(now - time), byte_count] for time, byte_count in self._buckets.items()]
-        return {"ages": ages, "reserved_bytes": self.reserved_bytes}
+        restored_ages = [
+            [math.floor(now - time), byte_count]
+            for time, byte_count in self._restored_reservations
+            if time > now - HOUR_SECONDS and byte_count
+        ]
+        return {"ages": ages, "reserved_bytes": self.reserved_bytes, "restored_ages": restored_ages}
 
     def restore(self, document: Document, now: float, last_reply_time: float) -> None:
         """Resume as if no time had passed, since no clock can be trusted across a restart.
@@ -58,6 +65,8 @@ class ByteMeter:
         Reserved bytes count as used, because replies to the previous process may arrive unseen until
         `last_reply_time`.
         """
-        for age, byte_count in document["ages"]:
-            self.record_bytes(byte_count, now - age)
+        for age, byte_count in document["ages"]:  # rounding up to a bucket again would reduce the age
+            self._buckets[now - age] = self._buckets.get(now - age, 0) + byte_count
         self.record_bytes(document["reserved_bytes"], last_reply_time)
+        self._restored_reservations = [(now - age, count) for age, count in document.get("restored_ages", [])]
+        self._restored_reservations.append((last_reply_time, document["reserved_bytes"]))

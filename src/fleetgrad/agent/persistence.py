@@ -8,7 +8,6 @@ lease              exists while the session's lease time is valid, so that a sto
 A failed write is logged and repeated later. It never keeps the agent from receiving a stop.
 """
 
-import contextlib
 import logging
 import math
 from base64 import b64decode, b64encode
@@ -26,6 +25,7 @@ from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
+_DELETION_RETRY_SECONDS = 5.0
 MAX_UNSAVED_SECONDS = 3600.0
 """An agent saves its session at least this often."""
 
@@ -60,6 +60,8 @@ class Persistence:
         self._saved_lease_state: tuple[bool, bool] | None = (False, False)
         """(is_valid, is_revoked), or None after a failed write."""
         self._restored_expiry_time = -math.inf
+        self.retry_time = math.inf
+        """When to call `save_lease` again, because the store refused to delete the lease."""
 
     def restore_state(self, now: float) -> None:
         if session := self._store.read("session"):
@@ -97,10 +99,16 @@ class Persistence:
         if state == self._saved_lease_state:
             return
         marker = {"owner": self._owner, "is_revoked": is_revoked} if is_valid or is_revoked else {}
-        self._saved_lease_state = state if self._write_document("lease", marker) else None
+        is_saved = self._write_document("lease", marker)
+        if is_revoked and not is_saved:  # a revoked device can spare its policy's disk space
+            is_saved = self._write_document("policy", {}) and self._write_document("lease", marker)
+        self._saved_lease_state = state if is_saved else None
+        self.retry_time = math.inf
         if self._saved_lease_state is None:
-            with contextlib.suppress(OSError):
+            try:
                 self._store.write("lease", {})
+            except OSError:
+                self.retry_time = now + _DELETION_RETRY_SECONDS
         self.save_session(now)
 
     def _write_document(self, name: str, document: Document) -> bool:
@@ -190,7 +198,9 @@ class Persistence:
         sync.verified = self._decode_policy(document["verified"], checkpoint)
         if document["installed"]:
             installed = self._decode_policy(document["installed"], sync.verified)
-            sync.installed = replace(installed, min_valid_version=sync.min_valid_version)
+            sync.installed = replace(
+                installed, min_valid_version=sync.min_valid_version, server_public_key=sync.server_public_key
+            )
         if download := document["download"]:
             sync.download = Download(
                 self._decode_policy(download["base"], sync.verified),

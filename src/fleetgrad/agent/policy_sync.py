@@ -31,6 +31,8 @@ class Policy:
     """The job's exploration and reward as of this version. If None, the provisioned ones apply."""
     may_act: bool = True
     """False outside the rollout, if revoked or possibly rolled back, and once the lease has expired."""
+    server_public_key: bytes = b""
+    """Identifies the cluster whose `version` this is."""
 
 
 @dataclass
@@ -80,8 +82,9 @@ class Download:
 
 
 class PolicySync:
-    def __init__(self, spec: PolicySpec) -> None:
+    def __init__(self, spec: PolicySpec, server_public_key: bytes = b"") -> None:
         self.spec = spec
+        self.server_public_key = server_public_key
         self.initial = Policy(0, Coefficients(spec.block_size))
         self.verified = self.initial
         """The newest complete policy. Updates are requested against it."""
@@ -150,6 +153,10 @@ class PolicySync:
         if part.target_version < self.verified.version or part.base_version not in (0, fetch.base_version):
             return
         is_head = fetch.is_answered_with_head(part)
+        verified = self.verified
+        if is_head and part.target_version == 0 and part.policy_digest == verified.coefficients.digest:
+            self._install_verified(round_index)  # version 0 cannot be a base, so every fetch repeats it whole
+            return
         download, is_parity = self.download, part.part_index >= part.part_count
         if download is None or not download.matches_part(part):
             base = requested_base if part.base_version else self.initial
@@ -181,15 +188,24 @@ class PolicySync:
         if policy is None:
             return
         self.verified = policy
-        is_outdated = version < max(self.highest_version_seen, self.min_valid_version)
-        if self.needs_settings or download.is_predicted or is_outdated:
+        if not download.is_predicted:
+            self._install_verified(download.head_round)
+
+    def _install_verified(self, head_round: int | None) -> None:
+        version = self.verified.version
+        if self.needs_settings or version < max(self.highest_version_seen, self.min_valid_version):
             return
-        if self.installed is None or self.installed.version < download.target_version:
-            self.head_round = download.head_round
-        elif download.head_round is not None:
-            self.head_round = max(download.head_round, self.head_round or 0)
+        if self.installed is None or self.installed.version < version:
+            self.head_round = head_round
+        elif head_round is not None:
+            self.head_round = max(head_round, self.head_round or 0)
         self.installed = Policy(
-            version, policy.coefficients, self.min_valid_version, self.settings, self.may_act
+            version,
+            self.verified.coefficients,
+            self.min_valid_version,
+            self.settings,
+            self.may_act,
+            self.server_public_key,
         )
 
     def verify_update(self, base: Policy, version: int, data: bytes, policy_digest: bytes) -> Policy | None:

@@ -4,6 +4,7 @@ clients/c/src/return_check.c makes the same decisions.
 """
 
 import math
+import sys
 
 _MIN_EPISODE_COUNT, _AVERAGED_EPISODE_COUNT = 8, 32
 _DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
@@ -21,6 +22,7 @@ class ReturnCheck:
         self._episode_count = self._remaining_count = 0
         """The second counts down the episodes of a refusal and then those of the trial that follows it."""
         self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
+        self._fallback_return = 0.0
 
     @property
     def allows_policy(self) -> bool:
@@ -29,11 +31,14 @@ class ReturnCheck:
 
     def record_episode(self, episode_return: float) -> None:
         """Call it after each episode in which the policy acted whenever `allows_policy` was true."""
-        if self._remaining_count:  # a trial with a missing return ends without a refusal
-            self._policy_advantage += episode_return if self.allows_policy else -episode_return
+        if self._remaining_count:
+            if not self.allows_policy:
+                self._fallback_return = episode_return
+            elif math.isfinite(advantage := episode_return - self._fallback_return):
+                self._policy_advantage += advantage
             self._remaining_count -= 1
             if self._remaining_count == _TRIAL_EPISODE_COUNT:
-                self._policy_advantage = 0.0
+                self._policy_advantage = -sys.float_info.min  # without a complete pair, the refusal stays
             elif self._remaining_count == 0:
                 if self._policy_advantage < 0:
                     self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT

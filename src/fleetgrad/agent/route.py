@@ -17,6 +17,8 @@ from typing import Any, NamedTuple
 _ADDRESS_LIFETIME_SECONDS = 3600.0
 _MIN_ADDRESS_LIFETIME_SECONDS = 300.0
 """For a replica that does not answer, which may have moved."""
+_LOOKUP_RETRY_FACTOR = 1000
+"""Times the duration of a failed lookup. Without a route it fails at once, and repeating it sends nothing."""
 _SILENCE_MARGIN_SECONDS = 3.0
 _MAX_RACE_COUNT = 64
 _NO_ROUTE_ERRORS = (errno.ENETUNREACH, errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
@@ -54,6 +56,8 @@ class Route:
         self._endpoints: list[Endpoint] = []
         """The preferred one, then the alternatives in the order in which they are tried."""
         self._resolution_time = -math.inf
+        self._lookup_retry_time: float | None = None
+        """Set while the host has no address because its lookups fail."""
         self._races: OrderedDict[bytes, _Race] = OrderedDict()
         self._round_trip_seconds = 0.0
         self._reply_deadline = -math.inf
@@ -79,8 +83,13 @@ class Route:
             return endpoints
 
     def is_routable(self) -> bool:
-        """Return False if the host has addresses and the device has no route to any, as without a modem."""
+        """Return False if the host does not resolve or the device has no route to it, as without a modem."""
         with self._lock:
+            if self._lookup_retry_time is not None and time.monotonic() >= self._lookup_retry_time:
+                with contextlib.suppress(OSError):
+                    self._resolve_host()
+            if self._lookup_retry_time is not None:
+                return False
             if not self._endpoints or any(endpoint.is_routable() for endpoint in self._endpoints):
                 return True
             if (now := time.monotonic()) >= self._resolution_time + _MIN_ADDRESS_LIFETIME_SECONDS:
@@ -112,12 +121,17 @@ class Route:
             return True
 
     def _resolve_host(self) -> None:
+        start_time = time.monotonic()
         try:
             records = socket.getaddrinfo(self.host, self._port, type=socket.SOCK_DGRAM)
         except OSError:
             if not self._endpoints:
+                now = time.monotonic()
+                delay_seconds = min(_LOOKUP_RETRY_FACTOR * (now - start_time), _MIN_ADDRESS_LIFETIME_SECONDS)
+                self._lookup_retry_time = now + delay_seconds
                 raise
             return  # the known addresses probably outlast an outage of DNS
+        self._lookup_retry_time = None
         endpoints = list(dict.fromkeys(Endpoint(family, address) for family, *_, address in records))
         preferred = next((known for known in self._endpoints[:1] if known in endpoints), endpoints[0])
         self._endpoints = sorted(endpoints, key=lambda e: (e != preferred, e.family == preferred.family))

@@ -8,12 +8,13 @@ import threading
 import time
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Literal, Self
 
 import numpy as np
 
-from fleetgrad.agent.callbacks import CallbackGuard
+from fleetgrad.agent.callbacks import CallbackGuard, CallbackWorker
 from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET, Agent, GradientRequest
 from fleetgrad.agent.identity import Identity
@@ -30,10 +31,13 @@ from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import DeviceActivity, DeviceFault, RefusalReason
 
 TransportName = Literal["udp", "http"]
+_EncodedGradient = tuple[GradientRequest, dict[int, bytes]]
 
 _TRANSPORTS: dict[str, type[UdpTransport | HttpTransport]] = {"udp": UdpTransport, "http": HttpTransport}
 _STOP_CHECK_INTERVAL_SECONDS = 0.5
 _ERROR_BACKOFF_SECONDS = 1.0
+_SOURCE_MARGIN_SECONDS = 1.0
+_MAX_SOURCE_WAIT_SECONDS = 10.0
 _CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 """On Linux, `CLOCK_MONOTONIC` stops while the system is suspended, which would extend the lease."""
 _ADVICE = {
@@ -73,6 +77,7 @@ class AgentRuntime:
             raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={identity.spec}")
         self._basis = basis
         self._source = source
+        self._source_timeout_seconds = min(compute_seconds + _SOURCE_MARGIN_SECONDS, _MAX_SOURCE_WAIT_SECONDS)
         self._guard = CallbackGuard(identity.name)
         self._rng = np.random.default_rng()
         self._is_stopping = threading.Event()
@@ -82,6 +87,8 @@ class AgentRuntime:
             _lock_directory(state_directory, resources)
             self._transport: Transport = _TRANSPORTS[transport](identity.replicas)
             resources.callback(self._transport.close)
+            self._worker: CallbackWorker[_EncodedGradient] = CallbackWorker(f"source {identity.name}")
+            resources.callback(self._worker.close)
             self._agent = Agent(
                 identity,
                 _read_clock(),
@@ -94,6 +101,8 @@ class AgentRuntime:
             self._resources = resources.pop_all()
 
     def __enter__(self) -> Self:
+        if self._is_stopping.is_set():
+            raise FleetgradError("this AgentRuntime has exited and cannot be entered again; create a new one")
         transmissions = []
         with self._log_failure():
             transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
@@ -106,6 +115,7 @@ class AgentRuntime:
         with self._resources:
             self._is_stopping.set()
             self._thread.join()
+            self._agent.poll(_read_clock(), is_online=False)  # saves a stop that the disk has refused so far
 
     @property
     def policy(self) -> Policy | None:
@@ -172,24 +182,26 @@ class AgentRuntime:
         if agent.next_poll_time <= _read_clock():
             for transmission in self._poll_agent():
                 self._transport.send_request(transmission)
-            if request := agent.take_gradient_request():
-                self._guard.run_callback(
-                    "source.provide_gradient", lambda: self._submit_gradient(request), None
-                )
+            if (request := agent.take_gradient_request()) and (source := self._source):
+                compute = partial(self._compute_gradient, source, request)
+                guarded = partial(self._guard.run_callback, "source.provide_gradient", compute, None)
+                self._worker.start_callback(guarded, self._source_timeout_seconds)
+        if result := self._worker.take_result():
+            agent.submit(*result)
 
-    def _submit_gradient(self, request: GradientRequest) -> None:
-        gradient = self._source.provide_gradient(request) if self._source else None
+    def _compute_gradient(self, source: GradientSource, request: GradientRequest) -> _EncodedGradient | None:
+        gradient = source.provide_gradient(request)
         if gradient is None:
-            return
+            return None
         if gradient.policy.version < request.min_base_version or not np.isfinite(gradient.values).all():
             logger.warning(
                 "discarded the gradient of version=%d: it is not finite, or below min_base_version=%d",
                 gradient.policy.version,
                 request.min_base_version,
             )
-            return
+            return None
         gradients = encode_blocks(self._basis, gradient.values, request.block_indexes, self._rng)
-        self._agent.submit(replace(request, policy=gradient.policy), gradients)
+        return replace(request, policy=gradient.policy), gradients
 
 
 def _read_clock() -> float:

@@ -1,5 +1,6 @@
 """Completing requests, and sharing the byte budget between them."""
 
+import math
 import re
 
 from fleetgrad import __version__
@@ -32,13 +33,15 @@ _REPEATED_FETCH_SHARE = 0.6
 _HEDGE_PACING_SHARE = 0.15
 _FETCH_COPY_PACING_SHARE = 0.1
 _PACING_SECONDS = 900.0
+_HOURLY_FETCH_SHARE = 0.3
+"""Of the budget, which the submissions between two fetches leave unused, so that the second one fits."""
 _RESERVABLE_SHARE = 0.2
 """Of the spare bytes, for the replies to one fetch: a lost request holds its reservation for 25 minutes."""
 _PIPELINED_RESERVABLE_SHARE = 0.1
 """The same on a slow link, whose many fetches in flight would otherwise leave no budget for hedges."""
 _MAX_OVERDUE_SHARE = 0.25
 """Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
-_SPARE_PART_COUNT_FOR_TWO = 5
+_MIN_PART_COUNT = 2
 """An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
 
@@ -63,10 +66,16 @@ class Sender:
         self._outbox = outbox
         self._listener = listener
         self._byte_budget = byte_budget
+        self._submission_bytes = 0
+        """Of the requests without a fetch since the last reply to one, and of their replies."""
 
     @property
     def pads_fetches(self) -> bool:
         return self._channel.pads_fetches
+
+    @property
+    def min_byte_budget(self) -> int:
+        return math.ceil(self._channel.get_max_fetch_bytes(1) / _FETCH_SHARE)
 
     def count_affordable_padded_fetches(self, now: float) -> int:
         spare_bytes = _PACING_SHARE * self._byte_budget - self._channel.meter.get_committed_bytes(now)
@@ -77,14 +86,15 @@ class Sender:
         if self._channel.pads_fetches:
             return 1
         spare_bytes = self._byte_budget - self._channel.meter.get_committed_bytes(now)
+        if spare_bytes < (1 - _FETCH_SHARE) * self._byte_budget + self._channel.get_max_fetch_bytes(2):
+            return 1
         spare_part_count = spare_bytes / self._channel.max_part_bytes
-        min_part_count = 2 if spare_part_count >= _SPARE_PART_COUNT_FOR_TWO else 1
         is_lossy = self._channel.sum_overdue_bytes(now) > _MAX_OVERDUE_SHARE * self._byte_budget
         if self._channel.link.has_outage or is_lossy:
-            return min_part_count  # the reservations of lost requests would add up
+            return _MIN_PART_COUNT  # the reservations of lost requests would add up
         is_pipelined = self._channel.link.is_slow and self._sync.download is None
         share = _PIPELINED_RESERVABLE_SHARE if is_pipelined else _RESERVABLE_SHARE
-        return min(max(int(share * spare_part_count), min_part_count), MAX_PARTS_PER_REQUEST)
+        return min(max(int(share * spare_part_count), _MIN_PART_COUNT), MAX_PARTS_PER_REQUEST)
 
     def is_over_pace(self, now: float, budget_share: float = _PACING_SHARE) -> bool:
         """True if the recent rate would exhaust `budget_share` of the budget before the end of an hour."""
@@ -93,6 +103,9 @@ class Sender:
 
     def may_copy_fetch(self, now: float) -> bool:
         return not self.is_over_pace(now, _FETCH_COPY_PACING_SHARE)
+
+    def record_fetch_reply(self) -> None:
+        self._submission_bytes = 0
 
     def send_submission(self, submission: Submission, now: float) -> bool:
         """Return False if the budget does not allow it."""
@@ -139,6 +152,12 @@ class Sender:
         request = Request(self._identity.spec.fingerprint, 0, fetch=fetch)
         return self._send_request(request, base, _REPEATED_FETCH_SHARE, now, is_hedge=True)
 
+    def _displaces_fetch(self, exchange_bytes: int) -> bool:
+        """Return True if a further submission could delay the hourly fetch. The first one is allowed."""
+        fetch_bytes = max(self._channel.get_max_fetch_bytes(1), _HOURLY_FETCH_SHARE * self._byte_budget)
+        max_bytes = _FETCH_SHARE * self._byte_budget - fetch_bytes
+        return self._submission_bytes > max(max_bytes - exchange_bytes, 0)
+
     def _send_request(
         self,
         request: Request,
@@ -153,11 +172,16 @@ class Sender:
             is_off = self.activity == DeviceActivity.UNKNOWN and not self._sync.may_act
             request.report = DeviceReport(DeviceActivity.OFF if is_off else self.activity, RELEASE)
         request.recovers_sequence = self._outbox.needs_recovery
-        byte_limit = budget_share * self._byte_budget
+        byte_limit, submission_bytes = budget_share * self._byte_budget, 0
+        if request.fetch is None:
+            submission_bytes = self._channel.max_submission_exchange_bytes
+            if self._displaces_fetch(submission_bytes):
+                byte_limit = 0
         transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)
         if not is_hedge:
             self.is_over_budget = transmission is None
         if transmission is not None:
+            self._submission_bytes += submission_bytes
             self.transmissions.append(transmission)
             self._listener.record_request(self._identity.name, request, now)
         return transmission is not None

@@ -84,7 +84,10 @@ class FileStore:
         checksum, data = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
         if checksum != _compute_checksum(data):
             return None
-        format_version, document = json.loads(data)
+        try:
+            format_version, document = json.loads(data)
+        except ValueError:  # the C program's files have the same names and checksum
+            return None
         if format_version != STATE_FORMAT_VERSION:
             raise FleetgradError(
                 f"{path} has format {format_version}; this release reads {STATE_FORMAT_VERSION}"

@@ -259,7 +259,9 @@ class Gateway:
         )
         reply.may_act = not session.is_revoked and may_device_act(state.rollout, session.agent_id, labels)
         reply.accepts_status = state.job_index > 0  # the log holds the job only after every upgrade
-        if request.fetch is not None and request.settings_digest is not None and not session.is_revoked:
+        # A device's first fetch has no status section, but its first gradient needs the settings too.
+        takes_settings = request.settings_digest is not None or (request.report and reply.accepts_status)
+        if request.fetch is not None and takes_settings and not session.is_revoked:
             reply.settings = self._find_newer_settings(request)
         else:
             reply.needs_settings = self._needs_settings(request)

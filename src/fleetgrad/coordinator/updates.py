@@ -105,7 +105,7 @@ class UpdateSource:
         """Return the requested parts. If there are none, return the first parts of the update to the head."""
         head_version, target_version = self._committed.state.version, fetch.target_version
         parts = []
-        if target_version == head_version != LATEST_VERSION:
+        if target_version == head_version:
             parts = self._get_head_parts(fetch.base_version)
         elif LATEST_VERSION < target_version < head_version and self._committed.has_version(target_version):
             parts = self._get_parts(fetch.base_version, target_version)

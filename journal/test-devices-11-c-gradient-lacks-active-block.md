@@ -1,0 +1,23 @@
+# test-devices-11: C gradients within the lag limit are `STALE`
+
+Found by a model tester of the clients, on 0.6.0.
+
+## How it showed
+
+At head 60, a gradient of version 29 lacked the active block.
+
+## Cause
+
+The blocks were chosen from the base version.
+
+## Fix
+
+They are chosen from the last fetched version, if that is higher. A head that the device has not fetched can still be two rotations ahead.
+
+## Test
+
+`tests/c_client/test_program.py::test_gradient_of_an_earlier_rotation_has_the_active_block`.
+
+## Cost
+
+None known.
