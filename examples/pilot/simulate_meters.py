@@ -2,9 +2,9 @@
 
     python examples/pilot/simulate_meters.py OUTPUT_DIRECTORY
 
-It writes `meters.csv` for the week before and the week after today, and `scenario.toml` with the tariff and
-events of those days. Every building holds its occupants' setpoint, except that the acting devices run the
-latest version in the second week.
+It writes `meters.csv` from a week before today to a week after it, and `scenario.toml` with the tariff and
+events of those days. Every building holds its occupants' setpoint, except that the acting devices have the
+latest version's load from the next hour on.
 """
 
 import csv
@@ -46,7 +46,7 @@ def hold_setpoint(problem):
     return problem.run_schedule(np.zeros_like(problem.days.prices))
 
 
-def iterate_readings(client, task, dates, rollout_date):
+def iterate_readings(client, task, dates, rollout_time):
     """Yield (meter, start, kWh) for every device and hour."""
     spec, devices = client.get_job().spec, read_device_arms(client)
     _, coefficients = client.get_coefficients(None)
@@ -58,23 +58,25 @@ def iterate_readings(client, task, dates, rollout_date):
         for day_index, date in enumerate(dates):
             day_indexes = np.full(len(members), day_index)
             problem = task.create_problem("evaluation", members, day_indexes, day_indexes)
-            run_day = controllers["policy"] if may_act and date > rollout_date else hold_setpoint
-            transitions = run_day(continue_problem(problem, transitions) if transitions else problem)
-            if date != rollout_date:
-                for hour, transition in enumerate(transitions):
-                    for member, power in zip(members, transition.power, strict=True):
-                        yield names[member], f"{date} {hour:02}:00", f"{power + APPLIANCE_KW:.4f}"
+            problem = continue_problem(problem, transitions) if transitions else problem
+            transitions = hold_setpoint(problem)
+            if may_act and date >= rollout_time.date():
+                first_hour = rollout_time.hour + 1 if date == rollout_time.date() else 0
+                transitions[first_hour:] = controllers["policy"](problem)[first_hour:]
+            for hour, transition in enumerate(transitions):
+                for member, power in zip(members, transition.power, strict=True):
+                    yield names[member], f"{date} {hour:02}:00", f"{power + APPLIANCE_KW:.4f}"
 
 
 def main():
-    output_directory, today = Path(sys.argv[1]), datetime.now(UTC).date()
+    output_directory, now = Path(sys.argv[1]), datetime.now(UTC)
     output_directory.mkdir(parents=True, exist_ok=True)
-    dates = [today + timedelta(days=offset) for offset in range(-7, 8)]
+    dates = [now.date() + timedelta(days=offset) for offset in range(-7, 8)]
     task = BuildingTask(load_scenario(write_scenario(output_directory, dates)).environment)
     with (output_directory / "meters.csv").open("w", newline="") as file:
         writer = csv.writer(file)
         writer.writerow(["meter", "start", "kwh"])
-        writer.writerows(iterate_readings(AdminClient("fleetgrad-cluster"), task, dates, today))
+        writer.writerows(iterate_readings(AdminClient("fleetgrad-cluster"), task, dates, now))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import pytest
@@ -207,3 +207,61 @@ def test_row_order_and_batches_do_not_change_the_readings(read_text, monkeypatch
         read_text(text + "\n1,m000,14/07/2026,0:00,9,kWh")
     with pytest.raises(InputError, match="meaning of a row: id"):
         read_text(text + "\ncancelled,m000,14/07/2026,2:00,9,kWh")
+
+
+@pytest.mark.parametrize("sign", ["", "-"])
+@pytest.mark.parametrize(
+    ("energy", "export"),
+    [
+        ("Import kWh", "Export kWh"),
+        ("Delivered kWh", "Received kWh"),
+        ("kWh without generation", "Einspeisung kWh"),
+    ],
+)
+def test_role_of_a_column_decides_its_sign(read_text, energy, export, sign):
+    values = ["1,0", f"0.5,{sign}2", f",{sign}0.25", "3,"]
+    rows = "".join(f"\na,2026-07-14 {hour}:00,{text}" for hour, text in enumerate(values))
+    readings = read_text(f"meter,start,{energy},{export}{rows}", columns={"energy": energy, "export": export})
+    assert readings.energy_kwh.tolist() == [[1, -1.5, -0.25, 3]]
+
+
+@pytest.mark.parametrize("utility", ["green_button", "smart_meter_texas", "esb"])
+def test_negative_exports_are_subtracted(read_text, utility):
+    assert read_text(UTILITY_EXPORTS[utility].replace(",0.25", ",-0.25")).energy_kwh[0, 0] == 0.5
+
+
+@pytest.mark.parametrize(
+    ("header", "template"), [("kwh,export kwh", "1,{}"), ("value,unit", "{},Export kWh")]
+)
+def test_exports_of_both_signs_are_refused(read_text, header, template):
+    rows = "".join(f"\na,2026-07-14 {hour}:00,{template.format(kwh)}" for hour, kwh in enumerate([2, -1, 3]))
+    with pytest.raises(InputError, match="line 3: exported energy has the opposite sign"):
+        read_text(f"meter,start,{header}{rows}")
+
+
+def format_intervals(column, **minutes_by_meter):
+    """Every meter draws 1 kW, in consecutive intervals of the given lengths."""
+    rows = [f"meter,{column},kwh"]
+    for name, lengths in minutes_by_meter.items():
+        for end, length in zip(np.cumsum(lengths).tolist(), lengths, strict=True):
+            time = datetime(2026, 7, 14) + timedelta(minutes=end - length * (column == "start"))
+            rows.append(f"{name},{time},{length / 60}")
+    return "\n".join(rows)
+
+
+@pytest.mark.parametrize("column", ["start", "end"])
+@pytest.mark.parametrize("other_minutes", [[], [15] * 900])
+@pytest.mark.parametrize(
+    "minutes",
+    [[60] * 24 + [15] * 96, [15] * 96 + [30] * 24, [15] * 40 + [60] * 8 + [15] * 40, [1440] * 7 + [15] * 96],
+)
+def test_meter_whose_interval_changes_is_refused(read_text, column, other_minutes, minutes):
+    with pytest.raises(InputError, match="meter='b' have longer intervals from 2026-07-1"):
+        read_text(format_intervals(column, a=other_minutes, b=minutes))
+
+
+@pytest.mark.parametrize("column", ["start", "end"])
+def test_few_longer_intervals_count_as_missing(read_text, column):
+    readings = read_text(format_intervals(column, a=[15] * 40 + [60] * 3 + [15] * 40))
+    assert np.nanmax(readings.energy_kwh) == 0.25
+    assert readings.implausible_kwh[0].tolist().count(1) == 3

@@ -92,7 +92,6 @@ def list_device_arms(
 
 
 def _read_rollout(directory: Path) -> CommittedRollout:
-    """Revoked devices are left out, because later stages do not reach them."""
     client = AdminClient(directory)
     job, devices = client.read_job(), read_device_arms(client)
     if client.read_job(GENESIS_INDEX).inputs is None:
@@ -103,7 +102,7 @@ def _read_rollout(directory: Path) -> CommittedRollout:
         )
     calendar = job.inputs and job.inputs.calendar
     return CommittedRollout(
-        {name: arms.changes for name, arms in devices.items() if arms.revocation_unix_time is None},
+        {name: arms.changes for name, arms in devices.items()},
         job.config.environment.calendar,
         Calendar.from_arrays(safetensors.numpy.load(calendar)) if calendar else None,
     )

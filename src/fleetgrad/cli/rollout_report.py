@@ -19,7 +19,8 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.config.tables import read_table
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
-from fleetgrad.reports.rollout.arms import ArmHistory, find_experiment
+from fleetgrad.reports.rollout.arms import find_experiment
+from fleetgrad.reports.rollout.history import ArmHistory
 from fleetgrad.reports.rollout.meter_format import MeterFormat
 from fleetgrad.reports.rollout.workers import run_in_child_process
 

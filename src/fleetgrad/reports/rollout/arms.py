@@ -1,43 +1,31 @@
 """Choosing the period and the devices of a comparison from each device's arm over time."""
 
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
-from typing import Protocol
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from datetime import datetime, time, timedelta, tzinfo
 
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.intervals import HOUR_SECONDS
 from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.departures import assign_departed_devices, compute_departed_share
+from fleetgrad.reports.rollout.history import (
+    SETTLING_SECONDS,
+    ArmAssignment,
+    ArmHistory,
+    is_random,
+    list_changes,
+    list_stage_times,
+    mark_nonrandom_arms,
+)
 
-_SETTLING_SECONDS = HOUR_SECONDS
-"""An online device learns of a new arm within this time."""
 _MIN_PERIOD_HOURS = 12
-_ASSIGNED_FRACTION = 0.9
-"""A period starts when this share of its devices have their arm, so late enrolments do not shorten it."""
-
-
-class ArmAssignment(Protocol):
-    """A device's arm from `unix_time` until its next change. Its first change is its enrolment."""
-
-    @property
-    def unix_time(self) -> float: ...
-
-    @property
-    def may_act(self) -> bool: ...
-
-    @property
-    def fraction(self) -> float:
-        """The probability with which the device was assigned to act."""
-
-
-ArmHistory = Mapping[str, Sequence[ArmAssignment]]
-"""Each device's changes by name, oldest first."""
 
 
 @dataclass(frozen=True)
 class Experiment:
-    """A period in which the selected meters kept their randomly assigned arms. Times are Unix times."""
+    """A period, and the meters that had a randomly assigned arm at its start. Times are Unix times."""
 
     start: float
     end: float
@@ -46,22 +34,40 @@ class Experiment:
     meter_indexes: IntArray
     is_acting: BoolArray
     fractions: FloatArray
+    departed_shares: FloatArray
+    """The share of the period in which each meter's device was not in its assigned arm."""
     absent_arms: Sequence[ArmAssignment] = ()
-    """Of the devices that had a random arm for the whole period, but are not among the meters."""
+    """Of the devices that have an assigned arm, but are not among the meters."""
+
+    def trim_to_days(self, time_zone: tzinfo) -> "Experiment":
+        """Keep the whole local days, if there are any. A part of a day has only one side of a load shift."""
+        first_date = datetime.fromtimestamp(self.start - 1, time_zone).date() + timedelta(days=1)
+        dates = first_date, datetime.fromtimestamp(self.end, time_zone).date()
+        start, end = (datetime.combine(date, time(), time_zone).timestamp() for date in dates)
+        return replace(self, start=start, end=end) if start < end else self
 
 
-def _find_current_arm(changes: Sequence[ArmAssignment], end: float) -> ArmAssignment | None:
-    """Return the change that began the arm which the device has just before `end`."""
-    current = None
-    for change in changes:
-        is_new = current is None or (change.may_act, change.fraction) != (current.may_act, current.fraction)
-        if change.unix_time < end and is_new:
-            current = change
-    return current
+def _choose_start(history: ArmHistory, names: list[str], earliest_start: float, end: float) -> float | None:
+    """Return the start that gives the most meter-hours, since a device that is assigned later is left out."""
+    times = []
+    for name in names:
+        changes = list_changes(history.get(name, ()), end)
+        first_index = max(sum(change.unix_time < earliest_start for change in changes) - 1, 0)
+        if arm := next(filter(is_random, changes[first_index:]), None):
+            times.append(max(arm.unix_time + SETTLING_SECONDS, earliest_start))
+    starts = np.sort([start for start in times if end - start >= _MIN_PERIOD_HOURS * HOUR_SECONDS])
+    return float(starts[np.argmax((1 + np.arange(len(starts))) * (end - starts))]) if len(starts) else None
 
 
-def _is_random_since(arm: ArmAssignment, start: float) -> bool:
-    return 0 < arm.fraction < 1 and arm.unix_time + _SETTLING_SECONDS <= start
+def _assign_arms(history: ArmHistory, start: float) -> dict[str, ArmAssignment]:
+    """Return the groups of a period. No change after its `start` affects them."""
+    earlier_history = {name: list_changes(changes, start) for name, changes in history.items()}
+    arms = {
+        name: changes[-1]
+        for name, changes in earlier_history.items()
+        if changes and is_random(changes[-1]) and changes[-1].unix_time + SETTLING_SECONDS <= start
+    }
+    return arms | assign_departed_devices(earlier_history, arms)
 
 
 def find_experiment(history: ArmHistory, names: list[str], first_time: float, end: float) -> Experiment:
@@ -71,29 +77,25 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
             f"no meter has the name of an enrolled device; the first meter is {names[0]!r}. "
             "Pass --meter-names, a CSV file with the columns name and meter"
         )
-    while end > first_time:
-        arms = {
-            i: arm for i, name in enumerate(names) if (arm := _find_current_arm(history.get(name, ()), end))
-        }
-        randomized = {index: arm for index, arm in arms.items() if 0 < arm.fraction < 1}
-        times = [arm.unix_time for arm in (randomized or arms).values()] or [first_time]
-        assigned_time = float(np.quantile(times, _ASSIGNED_FRACTION if randomized else 1, method="lower"))
-        start = max(assigned_time + _SETTLING_SECONDS, first_time)
-        if randomized and end - start >= _MIN_PERIOD_HOURS * HOUR_SECONDS:
-            selected = {index: arm for index, arm in arms.items() if _is_random_since(arm, start)}
-            changes = (change for index in selected for change in history[names[index]])
-            absent_arms = (_find_current_arm(history[name], end) for name in history.keys() - names)
+    history = mark_nonrandom_arms(history)
+    for stage_time in reversed(list_stage_times(history, end)):
+        start = _choose_start(history, names, max(stage_time + SETTLING_SECONDS, first_time), end)
+        arms = {} if start is None else _assign_arms(history, start)
+        selected = {index: arms.pop(name) for index, name in enumerate(names) if name in arms}
+        if start is not None and selected:
+            devices = [(history[names[index]], arm.may_act) for index, arm in selected.items()]
             return Experiment(
                 start,
                 end,
-                min(change.unix_time for change in changes if 0 < change.fraction < 1),
+                min(change.unix_time for changes, _ in devices for change in changes if is_random(change)),
                 np.array(list(selected)),
                 np.array([arm.may_act for arm in selected.values()]),
                 np.array([arm.fraction for arm in selected.values()]),
-                [arm for arm in absent_arms if arm and _is_random_since(arm, start)],
+                np.array([compute_departed_share(*device, start, end) for device in devices]),
+                list(arms.values()),
             )
-        stage_times = (change.unix_time for index in arms for change in history[names[index]][1:])
-        end = assigned_time if randomized else max((t for t in stage_times if t < end), default=first_time)
+        if (end := stage_time) <= first_time:
+            break
     raise InputError(
         f"the readings have no {_MIN_PERIOD_HOURS} hours with a control group; "
         "it exists while the fraction of `fleetgrad rollout set` is above 0 and below 1"

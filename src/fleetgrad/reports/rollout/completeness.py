@@ -12,6 +12,8 @@ from fleetgrad.reports.rollout.readings import MeterReadings
 
 MIN_ARM_METER_COUNT = 10
 _MIN_PRESENT_FRACTION = 0.9
+_MAX_DEPARTED_SHARE = 0.05
+"""Of a group's device-hours. Beyond it, the difference no longer describes the policy."""
 _EXAMPLE_COUNT = 5
 
 
@@ -79,6 +81,22 @@ class CompleteMeters:
         examples = [f"{names[i]!r} ({len(kwh)}, such as {kwh[0]:.7g} kWh)" for i, kwh in removed.items()]
         message = f"implausible readings of {len(removed)} meters count as missing: "
         return [message + ", ".join(examples[:_EXAMPLE_COUNT])] if removed else []
+
+    def describe_departures(self) -> list[str]:
+        is_acting = self.is_acting[self._experiment.departed_shares[self._is_complete] > 0]
+        message = (
+            f"{is_acting.sum()} acting and {(~is_acting).sum()} control devices were revoked or changed "
+            "their arm. They count in their assigned group"
+        )
+        return [message] if len(is_acting) else []
+
+    def describe_dilution(self) -> str:
+        """Return why the assigned groups do not show the policy's effect, or an empty string."""
+        shares = self._experiment.departed_shares[self._is_complete]
+        for name, is_member in (("acting", self.is_acting), ("control", ~self.is_acting)):
+            if (share := shares[is_member].mean()) > _MAX_DEPARTED_SHARE:
+                return f"the {name} group's devices were outside their arm for {share:.0%} of the time"
+        return ""
 
     def describe_imbalance(self, is_measured: BoolArray) -> str:
         """Return why the complete meters that are `is_measured` cannot be compared, or an empty string."""

@@ -21,7 +21,13 @@ from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
 from fleetgrad.config.tables import MAX_HEADER_LINE, SPACES, Table, find_header, normalize_name, open_text
 from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
-from fleetgrad.reports.rollout.meter_format import METER_SCHEMA, MeterFormat, complete_format, create_units
+from fleetgrad.reports.rollout.meter_format import (
+    EXPORT_WORDS,
+    METER_SCHEMA,
+    MeterFormat,
+    complete_format,
+    create_units,
+)
 from fleetgrad.reports.rollout.readings import MeterReadings, screen_readings
 from fleetgrad.reports.rollout.workers import iterate_in_threads, map_in_threads
 
@@ -130,7 +136,15 @@ class _MeterFile:
         for header, value in self.format.select.items():
             pattern = r"(?i)^\s*" + pl.escape_regex(value).replace(" ", r"\s") + r"\s*$"
             rows = rows.filter(pl.col(normalize_name(header)).fill_null("").str.contains(pattern))
-        for name in (numbers := self._get_names("energy", "export")):
+        numbers = self._get_names("energy", "export")
+        if "export" in self.roles:  # a file may fill only the column of each interval's direction
+            energy, export = map(pl.col, numbers)
+            is_blank = energy.fill_null("").str.strip_chars() == ""
+            is_export_only = _match_rows(is_blank, export, r"^[\s+-]*[0.,]*[1-9][0-9.,]*\s*$")
+            rows = rows.with_columns(
+                pl.when(is_export_only).then(pl.lit("0")).otherwise(energy).alias(numbers[0])
+            )
+        for name in numbers:
             rows = _convert_numbers(rows, name, self._header.headers[name], has_commas)
         rows = rows.drop_nulls(numbers[0]).with_columns(pl.col(numbers).fill_null("0"))
         codes = {key: _encode_texts(*map(pl.col, self._get_names(*roles))) for key, roles in _GROUPS.items()}
@@ -171,15 +185,45 @@ class _MeterFile:
         values_by_code = pl.Series(np.zeros(codes.max() + 1, values.dtype)).scatter(codes, values)
         return pl.lit(values_by_code).gather(pl.col(f"#{key} code")) if np.ptp(values) else pl.lit(values[0])
 
-    def parse_energies(self, role: str, interval_seconds: float) -> tuple[pl.Expr, BoolArray]:
-        """Return each row's net import in kWh, and which codes of the units are of the export channel."""
+    def create_row_error(self, row_index: int, problem: str) -> InputError:
+        """`row_index` counts the rows of all batches."""
+        line_number = self.rows.slice(row_index, 1).collect()["#line"].item()
+        return InputError(f"{self._header.path}, line {line_number}: {problem}")
+
+    def _parse_energies(self, role: str, interval_seconds: float) -> pl.Expr:
+        """Return each row's value in kWh, with the sign that it has in the file."""
         name, *unit_names = self._get_names(role, *_GROUPS["#unit"])
         units, setting = create_units(interval_seconds / HOUR_SECONDS), ("unit", self.format.unit)
         factors = read_unit_factors(self.create_table("#unit"), name, unit_names, units, setting)
         values = pl.Series(self.create_table(name).parse_numbers(name), dtype=pl.Float32)
         ratios = (values / self._get_first_rows(name)[f"#{name} value"]).fill_nan(1).to_numpy()
         energies = pl.col(f"#{name} value") * self.expand_values(name, ratios)
-        return energies * self.expand_values("#unit", factors.astype(np.float32)), factors < 0
+        return energies * self.expand_values("#unit", factors.astype(np.float32))
+
+    def _refuse_mixed_signs(self, exports: pl.Expr) -> None:
+        """A file may write exported energy as positive or as negative, but a mixture is ambiguous."""
+        signs = pl.concat([batch.select(exports.sign().cast(pl.Int8)) for batch in self.batches]).to_series()
+        is_rarer_sign = min(signs < 0, signs > 0, key=pl.Series.sum)
+        for row_index in is_rarer_sign.arg_true():
+            problem = "exported energy has the opposite sign in other rows; expected one sign in all of them"
+            raise self.create_row_error(row_index, problem)
+
+    def parse_net_energies(self, interval_seconds: float) -> tuple[pl.Expr, BoolArray]:
+        """Return each row's net import in kWh, and which codes of the units are of the export channel."""
+        table, energy = self.create_table("#unit"), self._parse_energies("energy", interval_seconds)
+        is_export = np.zeros(len(table.line_numbers), np.bool_)
+        for name in self._get_names(*_GROUPS["#unit"]):
+            is_export |= [
+                any(word in text.casefold() for word in EXPORT_WORDS) for text in table.columns[name]
+            ]
+        if is_export.any():
+            is_export_row = self.expand_values("#unit", is_export.astype(np.int8)) > 0
+            self._refuse_mixed_signs(energy * is_export_row)
+            energy = pl.when(is_export_row).then(-energy.abs()).otherwise(energy)
+        if "export" in self.roles:
+            self._refuse_mixed_signs(export := self._parse_energies("export", interval_seconds))
+            energy -= export.abs()
+        return energy, is_export
 
 
 def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
@@ -209,9 +253,7 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
     names, meter_indexes = np.unique(np.array(texts, object), return_inverse=True)
     if (size := len(names) * len(starts)) > MAX_READING_COUNT:
         raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")
-    energy, is_export = file.parse_energies("energy", seconds)
-    if "export" in file.roles:
-        energy += file.parse_energies("export", seconds)[0]
+    energy, is_export = file.parse_net_energies(seconds)
     offsets = (meter_indexes * len(starts), interval_indexes, is_export * size)
     cell = reduce(pl.Expr.add, map(file.expand_values, _GROUPS, offsets))
     channels, is_exact = np.full(size * (1 + is_export.any()), np.nan, np.float32), ~np.isnan(starts)
@@ -222,9 +264,8 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
         cells, energies = map(np.asarray, batch.select(cell=cell, energy=energy))
         rows = np.flatnonzero(channels.take(cells) != energies)
         for row in (first_row + rows[is_exact[cells[rows] % len(starts)]]).tolist():
-            line_number = file.rows.slice(row, 1).collect()["#line"].item()
             problem = "another row has a different reading for this meter and interval; keep one channel"
-            raise InputError(f"{path}, line {line_number}: {problem} with `select` in the --format file")
+            raise file.create_row_error(row, f"{problem} with `select` in the --format file")
     net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
     for export_kwh in exports:
         np.add(net_kwh, export_kwh, net_kwh, where=~np.isnan(export_kwh))

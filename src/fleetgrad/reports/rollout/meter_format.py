@@ -15,13 +15,16 @@ class MeterFormat(FileFormat, frozen=True):
     """Wh, kWh or MWh per interval, or the mean power in W, kW or MW, if the file does not state it."""
 
 
+EXPORT_WORDS = ("export", "generation")
+"""In a row's unit or direction, these mark energy that is sent to the grid."""
+
+
 def create_units(interval_hours: float) -> Units:
-    """A reading is an energy, or the interval's mean power. Energy that is sent to the grid is negative."""
+    """A reading is an energy, or the interval's mean power. The other words do not scale it."""
     return (
         {word: ("energy", factor) for word, factor in KWH_PER_UNIT.items()}
         | {word[:-1]: ("energy", factor * interval_hours) for word, factor in KWH_PER_UNIT.items()}
-        | dict.fromkeys(("export", "generation"), ("direction", -1.0))
-        | dict.fromkeys(("active", "consumption", "import", "interval", "surplus"), ("", 1.0))
+        | dict.fromkeys(("active", "consumption", "import", "interval", "surplus", *EXPORT_WORDS), ("", 1.0))
     )
 
 

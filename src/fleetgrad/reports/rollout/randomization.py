@@ -8,14 +8,14 @@ from itertools import chain
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 
 _BATCH_COUNT, _BATCH_SIZE = 27, 37
 """With the actual assignment there are 1,000, so that 2.5% of them is a whole number."""
 _TAIL_PROBABILITIES = (0.025, 0.975)
 _MAX_PROPORTIONAL_FACTOR = 4
 _BALANCE_DRAW_COUNT = 4000
-_BALANCE_TAIL_PROBABILITY = 0.0025
+BALANCE_TAIL_PROBABILITY = 0.0025
 
 
 def _sum_acting_terms(terms: FloatArray, is_acting: BoolArray, rng: np.random.Generator) -> FloatArray:
@@ -71,11 +71,21 @@ def compute_permutation_margins(
     return np.array([-offsets.min(axis=0), offsets.max(axis=0)])
 
 
+def _compute_smaller_tail(counts: IntArray, actual_count: int) -> float:
+    return float(min(np.mean(counts <= actual_count), np.mean(counts >= actual_count)))
+
+
+def compute_tail_probability(acting_count: int, fractions: FloatArray) -> float:
+    """Return the probability of so many, or so few, acting devices among those assigned with `fractions`."""
+    values, sizes = np.unique(fractions, return_counts=True)
+    counts = np.random.default_rng(0).binomial(sizes, values, (_BALANCE_DRAW_COUNT, len(values)))
+    return _compute_smaller_tail(counts.sum(axis=1), acting_count)
+
+
 def is_selection_balanced(is_selected: BoolArray, is_acting: BoolArray, fractions: FloatArray) -> bool:
     """Whether chance explains how many of the selected devices act, by a stratified Fisher test at 0.5%."""
     rng, counts = np.random.default_rng(0), np.zeros(_BALANCE_DRAW_COUNT, np.int64)
     for fraction in np.unique(fractions):
         arms, selected_count = is_acting[fractions == fraction], is_selected[fractions == fraction].sum()
         counts += rng.hypergeometric(arms.sum(), (~arms).sum(), selected_count, _BALANCE_DRAW_COUNT)
-    actual = np.count_nonzero(is_selected & is_acting)
-    return bool(min(np.mean(counts <= actual), np.mean(counts >= actual)) > _BALANCE_TAIL_PROBABILITY)
+    return _compute_smaller_tail(counts, int((is_selected & is_acting).sum())) > BALANCE_TAIL_PROBABILITY

@@ -1,6 +1,7 @@
 """Meters' readings, and telling measurements from the other numbers that exports contain."""
 
 from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
 
 import numpy as np
 
@@ -21,6 +22,10 @@ _MIN_REPORTING_FRACTION = 0.05
 """Of the meters. Fewer readings in an interval may all come from wrong clocks."""
 _MIN_SERIES_LENGTH = 20
 """This many readings show what kind of series a meter has."""
+_MIN_RUN_LENGTH, _MIN_RUN_GAP_COUNT = 6, 18
+"""Chance does not space this many readings evenly, with this many missing intervals between them."""
+_MIN_LONG_INTERVAL_RATIO = 1.5
+"""Fewer evenly spaced readings have longer intervals if they exceed the meter's others by this factor."""
 _MIN_REGISTER_KW = 10
 _MIN_IDLE_FRACTION = 0.05
 """A meter that reads 0 this often on other days, such as an air conditioner's own, may be idle for days."""
@@ -44,30 +49,48 @@ class MeterReadings:
         return starts[0], starts[-1] + self.interval_seconds
 
 
-def _refuse_other_series(readings: MeterReadings, is_present: BoolArray, maxima: FloatArray) -> None:
-    """Refuse cumulative registers, and meters with longer intervals. Either would scale a meter's energy."""
+def _create_series_error(readings: MeterReadings, meter_index: int, problem: str) -> InputError:
+    return InputError(
+        f"the readings of meter={readings.names[meter_index]!r} {problem}; "
+        f"expected the energy of each interval of {readings.interval_seconds:g} s"
+    )
+
+
+def _refuse_registers(readings: MeterReadings, maxima: FloatArray) -> None:
     seconds = readings.interval_seconds
-    is_register = maxima > _MIN_REGISTER_KW * seconds / HOUR_SECONDS
-    for index in np.flatnonzero(is_register).tolist():
+    for index in np.flatnonzero(maxima > _MIN_REGISTER_KW * seconds / HOUR_SECONDS).tolist():
         steps = np.diff(readings.energy_kwh[index])
         rise_count, drop_count = int(np.count_nonzero(steps > 0)), int(np.count_nonzero(steps < 0))
         min_rise_count = max(_MIN_SERIES_LENGTH, 10 * drop_count)
         if not drop_count and np.nansum(steps) < maxima[index] / 10:  # a large total, in whole kWh
             min_rise_count = 3
-        is_register[index] = rise_count >= min_rise_count
-    is_sparse = np.zeros(len(is_present), np.bool_)
-    rows = is_present[has_gaps := ~is_present.all(axis=1)]
-    has_adjacent_readings = (rows[:, 1:] & rows[:, :-1] & (np.diff(readings.starts) == seconds)).any(axis=1)
-    is_sparse[has_gaps] = ~has_adjacent_readings & (rows.sum(axis=1, dtype=np.int32) >= _MIN_SERIES_LENGTH)
-    for is_refused, problem in (
-        (is_register, "almost only rise, like a register"),
-        (is_sparse, "have longer intervals than other meters"),
-    ):
-        for index in np.flatnonzero(is_refused).tolist():
-            raise InputError(
-                f"the readings of meter={readings.names[index]!r} {problem}; "
-                f"expected the energy of each interval of {seconds:g} s"
-            )
+        if rise_count >= min_rise_count:
+            raise _create_series_error(readings, index, "almost only rise, like a register")
+
+
+def _find_meters_with_isolated_readings(readings: MeterReadings, is_present: BoolArray) -> BoolArray:
+    is_pair = is_present[:, 1:] & is_present[:, :-1] & (np.diff(readings.starts) == readings.interval_seconds)
+    is_isolated = is_present[:, 1:-1] & ~(is_pair[:, 1:] | is_pair[:, :-1])
+    return np.asarray(is_isolated.any(axis=1))
+
+
+def _find_longer_intervals(readings: MeterReadings, meter_index: int, is_present: BoolArray) -> BoolArray:
+    """Mark those of a meter's present readings that seem to span several intervals. Refuse certain ones."""
+    starts, magnitudes = readings.starts[is_present], np.abs(readings.energy_kwh[meter_index, is_present])
+    gap_counts = np.rint(np.diff(starts) / readings.interval_seconds) - 1
+    first_indexes = np.flatnonzero(np.diff(gap_counts, prepend=np.nan))
+    lengths = np.diff(first_indexes, append=len(gap_counts))
+    is_certain = (lengths >= _MIN_RUN_LENGTH) & (lengths * gap_counts[first_indexes] >= _MIN_RUN_GAP_COUNT)
+    is_certain |= len(starts) >= _MIN_SERIES_LENGTH and gap_counts.all()
+    for start in starts[first_indexes[is_certain]].tolist():
+        problem = f"have longer intervals from {datetime.fromtimestamp(start, UTC):%Y-%m-%d %H:%M} UTC"
+        raise _create_series_error(readings, meter_index, problem)
+    is_long, is_run = np.zeros(len(starts), np.bool_), (lengths > 1) & (gap_counts[first_indexes] > 0)
+    for index, length in zip(first_indexes[is_run], lengths[is_run], strict=True):
+        run = slice(index, index + length + 1)
+        others = np.delete(magnitudes, run)
+        is_long[run] |= len(others) > 0 and magnitudes[run].mean() > _MIN_LONG_INTERVAL_RATIO * others.mean()
+    return is_long
 
 
 def _find_long_runs(values: FloatArray, min_length: int) -> BoolArray:
@@ -106,19 +129,22 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     """
     energies, implausible_kwh = readings.energy_kwh, {}
     maxima, minima = np.fmax.reduce(energies, axis=1), np.fmin.reduce(energies, axis=1)
-    _refuse_other_series(readings, is_present := ~np.isnan(energies), maxima)
+    _refuse_registers(readings, maxima)
+    has_isolated_readings = _find_meters_with_isolated_readings(readings, is_present := ~np.isnan(energies))
     limit = _MAX_HOUSE_KW * readings.interval_seconds / HOUR_SECONDS
     usual_maximum = float(np.median(maxima[maxima > 0])) if (maxima > 0).any() else 0.0
     fleet_limit = max(limit, _MAX_METER_TO_FLEET_RATIO * usual_maximum)
     day_length = round(DAY_SECONDS / readings.interval_seconds)
     is_suspect = (np.fmax(maxima, -minima) > limit) | np.isin(minima, _NEGATIVE_CODES)
     for meter_index in np.flatnonzero(
-        is_suspect | _find_possibly_constant_meters(energies, day_length)
+        is_suspect | has_isolated_readings | _find_possibly_constant_meters(energies, day_length)
     ).tolist():
         values = energies[meter_index, is_present[meter_index]]
         if not len(values):
             continue
         is_implausible = _find_implausible_readings(values, limit, day_length)
+        if has_isolated_readings[meter_index]:
+            is_implausible |= _find_longer_intervals(readings, meter_index, is_present[meter_index])
         is_implausible |= values.max(where=~is_implausible, initial=0) > fleet_limit
         if is_implausible.any():
             implausible_kwh[meter_index] = values[is_implausible]

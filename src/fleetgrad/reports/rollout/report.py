@@ -8,7 +8,7 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import CalendarConfig
-from fleetgrad.config.intervals import DAY_SECONDS
+from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
 from fleetgrad.envs.buildings.calendar import Calendar, resample_calendar
 from fleetgrad.reports.rollout.arms import Experiment
 from fleetgrad.reports.rollout.completeness import (
@@ -33,7 +33,7 @@ class Effect:
     difference: Estimate
     """Acting minus control: below 0 is a saving."""
     is_reliable: bool = True
-    """False if one arm lacks more readings than chance explains."""
+    """False if the arms are not comparable, or the readings do not cover the metric. A warning says why."""
 
     def describe_direction(self) -> str:
         if not self.is_reliable:
@@ -50,7 +50,7 @@ class RolloutReport:
     acting_count: int
     control_count: int
     unassigned_count: int
-    """Meters that are not enrolled, or had no random arm for the whole period."""
+    """Meters that are not enrolled, or had no random arm at the start of the period."""
     incomplete_count: int
     """Meters left out because they lack more than a tenth of the period's readings."""
     exclusions: dict[str, ArmExclusions]
@@ -70,12 +70,21 @@ def _get_hours_of_day(starts: FloatArray, time_zone: tzinfo) -> IntArray:
     return np.array([datetime.fromtimestamp(seconds, time_zone).hour for seconds in starts.tolist()], np.intp)
 
 
+def _compute_daily_hours(starts: FloatArray, seconds: float, time_zone: tzinfo) -> tuple[FloatArray, str]:
+    """Return each interval's hours per day, which give every time of day equal weight, and any problem."""
+    times = (datetime.fromtimestamp(start, time_zone) for start in starts.tolist())
+    slots = [(time.hour * HOUR_SECONDS + time.minute * 60 + time.second) // seconds for time in times]
+    _, indexes, counts = np.unique(slots, return_inverse=True, return_counts=True)
+    hour_count = len(counts) * seconds / HOUR_SECONDS
+    problem = f"the readings cover only {hour_count:g} of a day's 24 hours" if hour_count < 24 else ""
+    return 24 / len(counts) / counts[indexes], problem
+
+
 def _create_metric_weights(
-    prices: FloatArray | None, is_event: BoolArray | None, count: int
+    prices: FloatArray | None, is_event: BoolArray | None, hours_per_day: FloatArray
 ) -> dict[str, FloatArray]:
     """Each metric but the peak is a weighted sum of a meter's power over the intervals."""
-    hours_per_day = np.full(count, 24 / count)
-    weights = {} if prices is None else {"cost": prices * hours_per_day}
+    weights: dict[str, FloatArray] = {} if prices is None else {"cost": prices * hours_per_day}
     weights["energy_kwh"] = hours_per_day
     if is_event is not None and is_event.any():
         weights["event_kw"] = is_event / is_event.sum()
@@ -125,7 +134,8 @@ def compare_arms(
     baseline = MeterPower(readings, meters.indexes, np.arange(baseline_count))
     profiles = baseline.compute_profiles(hours[:baseline_count])
     power, hours = MeterPower(readings, meters.indexes, intervals), hours[intervals]
-    metric_weights = _create_metric_weights(prices, is_event, len(intervals))
+    hours_per_day, coverage_problem = _compute_daily_hours(readings.starts[intervals], seconds, time_zone)
+    metric_weights = _create_metric_weights(prices, is_event, hours_per_day)
     hour_weights = {str(hour): (hours == hour) / np.count_nonzero(hours == hour) for hour in np.unique(hours)}
     columns = metric_weights | hour_weights
     results = _estimate_effects(
@@ -136,7 +146,8 @@ def compare_arms(
     metrics, names_by_problem = {}, defaultdict(list)
     for name in (*metric_weights, "fleet_peak_kw"):
         effect, is_measured = effects[name]
-        if problem := meters.describe_imbalance(is_measured):
+        problem = meters.describe_imbalance(is_measured) or meters.describe_dilution()
+        if problem := problem or ("" if name == "event_kw" else coverage_problem):
             names_by_problem[problem].append(name)
         metrics[name] = replace(effect, is_reliable=not problem)
     warnings = [f"unreliable {', '.join(names)}: {problem}" for problem, names in names_by_problem.items()]
@@ -160,7 +171,7 @@ def compare_arms(
         baseline_days=float(baseline_count * seconds / DAY_SECONDS),
         metrics=metrics,
         hourly_kw=[effects[str(hour)][0] if hour in hours else None for hour in _HOURS],
-        warnings=warnings + meters.describe_implausible_readings(),
+        warnings=warnings + meters.describe_departures() + meters.describe_implausible_readings(),
     )
 
 
@@ -172,6 +183,7 @@ def create_report(
     calendar: Calendar | None,
 ) -> RolloutReport:
     """Compare the arms with the calendar's prices and events in each of the meters' own intervals."""
+    experiment = experiment.trim_to_days(time_zone)
     intervals, prices, event_fractions, warnings = select_intervals(readings, experiment), None, None, []
     if config and calendar:
         starts, seconds = readings.starts[intervals], readings.interval_seconds
