@@ -226,3 +226,13 @@ def test_recovery_limit_holds_after_a_missed_hour_and_without_a_date(tmp_path, m
     controller, readings = create_controller(tmp_path, BASIS), Readings(20, -5, 0)
     assert controller.choose_setpoint(POLICY, create_plan(-5), 0, readings).heating == 20
     assert controller.choose_setpoint(POLICY, plan, hour, readings).heating == pytest.approx(20.66)
+
+
+def test_outdoor_sensor_that_contradicts_the_forecast_does_not_select_the_mode(tmp_path):
+    controller = create_controller(tmp_path)
+    for time in range(23, 54):
+        readings = Readings(24, 32 if time < 24 else -40, 0)
+        assert controller.choose_setpoint(None, create_plan(32, time // 24), time % 24, readings)[:2] == (
+            24,
+            22,
+        )

@@ -66,12 +66,15 @@ class _CheckResult(NamedTuple):
     actions: FloatArray
 
 
-def _convert_checked_plan(plan: DayPlan | None, hour: int, readings: Readings) -> dict[str, FloatArray]:
-    """Return the arrays of `plan`, without a forecast that the outdoor sensor contradicts."""
+def _convert_checked_plan(
+    plan: DayPlan | None, hour: int, readings: Readings
+) -> tuple[dict[str, FloatArray], float]:
+    """Return the arrays of `plan` and the outdoor reading. If forecast and reading conflict, both are NaN."""
     arrays = convert_plan(plan)
     if abs(arrays["outdoor_temperatures"][hour] - readings.outdoor_temperature) > _MAX_FORECAST_ERROR:
         arrays["outdoor_temperatures"][:] = np.nan
-    return arrays
+        return arrays, math.nan
+    return arrays, readings.outdoor_temperature
 
 
 class BuildingController:
@@ -154,15 +157,16 @@ class BuildingController:
             with np.errstate(all="ignore"):
                 time = convert_time(plan, hour)
                 today = None if time is None else self._records.open_day(time, state)
-                state.advance_clock(time, today is not None, convert_hour(hour), readings.outdoor_temperature)
-                hour = state.hour
+                hour = state.estimate_hour(convert_hour(hour))
+                arrays, outdoor_temperature = _convert_checked_plan(plan, hour, readings)
+                state.advance_clock(time, today is not None, hour, outdoor_temperature)
                 if today is None:
                     faults.append(DeviceFault.INVALID_CLOCK)
                     undated_day = DayRecord(0)  # it is not logged, but its forecast selects the mode
-                    undated_day.apply_plan(_convert_checked_plan(plan, hour, readings), hour)
+                    undated_day.apply_plan(arrays, hour)
                     undated_day.select_mode(self._nameplate, None)
                 else:
-                    faults += self._record_inputs(today, hour, plan, readings, panel_switch)
+                    faults += self._record_inputs(today, hour, arrays, readings, panel_switch)
                     may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
                     setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
         except Exception:  # neither a policy, a schedule nor the log may leave the building without setpoints
@@ -215,10 +219,9 @@ class BuildingController:
         return "cool" if can_cool else "off"
 
     def _record_inputs(
-        self, today: DayRecord, hour: int, plan: DayPlan | None, readings: Readings, switch: Switch
+        self, today: DayRecord, hour: int, arrays: dict[str, FloatArray], readings: Readings, switch: Switch
     ) -> list[DeviceFault]:
         """Log the inputs, refit the model on a new day, and return the faults of both."""
-        arrays = _convert_checked_plan(plan, hour, readings)
         today.apply_plan(arrays, hour)
         today.select_mode(self._nameplate, switch == "heat" if switch in ("heat", "cool") else None)
         self._records.record_readings(hour, readings)

@@ -136,11 +136,14 @@ class ControlState:
             state._record_forecast(day, day.is_heating_forecast)
         return state
 
+    def estimate_hour(self, hour: int | None) -> int:
+        """Without a valid `hour`, each call counts as the next hour."""
+        return (self.hour + 1) % HOUR_COUNT if hour is None else hour
+
     def advance_clock(
-        self, time: int | None, is_confirmed: bool, hour: int | None, outdoor_temperature: float
+        self, time: int | None, is_confirmed: bool, hour: int, outdoor_temperature: float
     ) -> None:
-        """Without a confirmed `time`, `hour` measures time. Without either, each call is an hour."""
-        hour = (self.hour + 1) % HOUR_COUNT if hour is None else hour
+        """Start a call. Without a confirmed `time`, `hour` measures the time since the last one."""
         elapsed_hour_count = -1 if time is None or self.time is None else time - self.time
         is_outdated = elapsed_hour_count > LOG_DAY_COUNT * HOUR_COUNT
         if not is_confirmed or elapsed_hour_count < 0:
