@@ -142,19 +142,24 @@ def test_block_level_copy_of_a_peer_rejoins_without_starting_its_member(cluster)
 
 @pytest.mark.cluster
 @pytest.mark.fault
-def test_swapped_volumes_do_not_vote_and_can_be_swapped_back(cluster, tmp_path):
-    def swap_volumes():
+@pytest.mark.parametrize("has_names", [True, False], ids=["current_markers", "markers_of_0.6.0"])
+def test_swapped_volumes_do_not_vote_and_can_be_swapped_back(cluster, tmp_path, has_names):
+    def swap_volumes(keeps_markers=True):
         cluster.kill_replicas(B, C)
+        for store in [] if keeps_markers else [MarkerStore(cluster.configs[name]) for name in (B, C)]:
+            store.save_marker(store.load_marker(), is_own_member=False)
         detached_path = cluster.configs[B].data_path.rename(tmp_path / "detached")
         cluster.configs[C].data_path.rename(cluster.configs[B].data_path)
         detached_path.rename(cluster.configs[C].data_path)
         cluster.start_replicas(B, C)
 
     member_ids = [cluster.get_member_id(name) for name in cluster.names]
-    swap_volumes()
-    for name, owner_name in ((B, C), (C, B)):
-        report = cluster.wait_for_report(name, lambda r: r.archive and len(r.peer_disk_ids) == 2)
-        assert f"belongs to {owner_name}" in report.detail
+    swap_volumes(has_names)
+    # Without names, the first member that stops may take the quorum that the other needs to identify itself.
+    expected_count = 2 if has_names else 1
+    wait_until(
+        lambda: sum("swap them back" in r.detail for r in cluster.fetch_reports().values()) >= expected_count
+    )
     swap_volumes()
     cluster.assert_recovered()
     assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
@@ -181,3 +186,28 @@ def test_new_machine_does_not_retire_the_old_one_while_the_quorum_needs_it(clust
         moved.wait_until_ready()
         cluster.stop_replicas(B, C)
         cluster.commit_entries(1, [A])
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_disk_of_an_unfinished_rejoin_does_not_keep_suspect_disks_from_starting(
+    cluster, tmp_path, monkeypatch
+):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from fleetgrad.storage.etcd_client import EtcdClient, EtcdError\n"
+        "async def lose_request(*_):\n"
+        "    raise EtcdError('the promotion was lost')\n"
+        "EtcdClient.promote_learner = lose_request\n"
+    )
+    cluster.kill_replicas(C)
+    cluster.wipe_disk(C)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+        cluster.start_replica(C)
+    wait_until(lambda: "promotion was lost" in (cluster.layout.directory / C / "replica.log").read_text())
+    cluster.kill_replicas(A, B, C)
+    for name in (A, B):
+        cluster.copy_disk(name)
+        cluster.restore_disk(name)
+    cluster.start_replicas(A, B, C)
+    cluster.assert_recovered()

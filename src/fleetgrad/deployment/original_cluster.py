@@ -9,6 +9,7 @@ from pathlib import Path
 from fleetgrad.config.replica import (
     ClusterLayout,
     ReplicaEndpoints,
+    is_loopback_host,
     load_administrator_config,
     load_endpoints,
 )
@@ -61,7 +62,8 @@ class OriginalCluster:
     def check_stopped(self, new_addresses: Sequence[ReplicaEndpoints]) -> None:
         """Devices cannot tell two clusters with one server key apart.
 
-        At `new_addresses`, which the devices use, any certificate counts: the authority may be unknown.
+        Any certificate counts, since a rotation or a restore replaces the authority. The exception is an old
+        loopback port, which an unrelated cluster of this machine may have taken.
         """
         new_ports = {(replica.host, replica.admin_port) for replica in new_addresses}
         names = {
@@ -74,7 +76,7 @@ class OriginalCluster:
             try:
                 tls.verify_server_certificate(*address, self._authority_pem)
             except ssl.SSLCertVerificationError:
-                return address in new_ports
+                return address in new_ports or not is_loopback_host(address[0])
             except OSError as error:
                 return isinstance(error, tls.HandshakeTimeoutError)
             return True

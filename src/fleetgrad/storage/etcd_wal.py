@@ -23,7 +23,7 @@ DAMAGED_FILE_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 """How a read reports an unreadable sector or a failed checksum of the file system."""
 
 _HEADER_BYTES = 8
-_ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE = 2, 3, 5
+_METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE = 1, 2, 3, 5
 
 
 def _define_message(name: str, *field_names: str) -> Any:
@@ -37,6 +37,7 @@ def _define_message(name: str, *field_names: str) -> Any:
 
 
 _Record = _define_message("Record", "type", "checksum", "data")
+_Metadata = _define_message("Metadata", "member_id")
 _Entry = _define_message("Entry", "type", "term", "index")
 _HardState = _define_message("HardState", "term", "vote", "commit_index")
 _Snapshot = _define_message("Snapshot", "index", "term")
@@ -69,6 +70,8 @@ class WalReader:
         self._offset = self._checksum = 0
         self._state = _HardState()
         self._last_entry = self._last_snapshot = (0, 0)
+        self.member_id = 0
+        """Known after `read_position`."""
 
     def read_position(self) -> LogPosition | None:
         """Return a position that is synced to disk, or None if there is no WAL."""
@@ -92,6 +95,8 @@ class WalReader:
                 if record_type == _SNAPSHOT_TYPE:
                     snapshot = _Snapshot.FromString(data)
                     self._last_snapshot = max(self._last_snapshot, (snapshot.term, snapshot.index))
+            if _METADATA_TYPE in last_data:
+                self.member_id = _Metadata.FromString(last_data[_METADATA_TYPE]).member_id
             if _ENTRY_TYPE in last_data:
                 entry = _Entry.FromString(last_data[_ENTRY_TYPE])
                 self._last_entry = (entry.term, entry.index)

@@ -30,8 +30,10 @@ from fleetgrad.server.supervisor.membership import (
     Rejoiner,
     adopt_identity,
     format_peer_url,
+    get_replica_name,
     remove_replaced_voter,
 )
+from fleetgrad.server.supervisor.non_voter import NonVoterDetector
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.recovery import (
     Action,
@@ -97,6 +99,8 @@ class EtcdMember:
         self._wal = WalReader(config.etcd_path)
         self._marker_save_time = -float("inf")
         self._verifier = DatabaseVerifier(config, session, self._etcd)
+        self._peer_url = config.format_local_url(config.address.etcd_peer_port)
+        self._non_voter_detector = NonVoterDetector(session, self._peer_url)
         self._rejoiner = Rejoiner(config)
         self._watchdog = Watchdog()
         self._hang_watchdog = HangWatchdog()
@@ -115,13 +119,18 @@ class EtcdMember:
             cluster_id=cluster_id,
             server_key_digest=key_check.digest,
         )
-        self._other_owner_name = ""
-        if (owner := self._markers.read_owner()) and owner.replica_name not in ("", config.name):
-            self._ignore_disk(owner.replica_name)
+        self._disk_owner_name = owner.replica_name if (owner := self._markers.read_owner()) else ""
+        """The replica whose member is in the etcd directory. Empty while that is unknown."""
+        if self._has_peer_disk:
+            self._ignore_disk(self._disk_owner_name)
+
+    @property
+    def _has_peer_disk(self) -> bool:
+        return self._disk_owner_name not in ("", self._config.name)
 
     def _ignore_disk(self, owner_name: str) -> None:
         """Treat a peer's etcd directory as empty. It is unchanged until a rejoin, so it can be returned."""
-        self._other_owner_name = owner_name
+        self._disk_owner_name = owner_name
         marker = Marker(
             defect=f"the data directory belongs to {owner_name}", progress=self.report.marker.progress
         )
@@ -133,9 +142,8 @@ class EtcdMember:
         names = [peer.name for peer in peers if is_foreign_peer(self.report, peer)]
         if len(names) >= self._config.majority_count:
             raise create_foreign_data_error(self._config, f"it is not the cluster of replicas={names}")
-        owner = self._markers.read_owner()
         for peer in peers:
-            if owner and not owner.replica_name and peer.marker.disk_id == self.report.marker.disk_id:
+            if not self._disk_owner_name and peer.marker.disk_id == self.report.marker.disk_id:
                 self._ignore_disk(peer.name)
 
     async def run(self) -> None:
@@ -174,12 +182,16 @@ class EtcdMember:
         peers = [peer for peer in peers if peer.name not in foreign_names]
         self.report = replace(
             self.report,
-            position=None if self._other_owner_name else await asyncio.to_thread(self._wal.read_position),
+            position=None if self._has_peer_disk else await asyncio.to_thread(self._wal.read_position),
             archive=archive,
             peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )
+        # Only a peer with a suspect disk needs to know.
+        is_relevant = self.report.etcd_role is EtcdRole.DISCONNECTED and any(p.marker.defect for p in peers)
+        is_non_voter = await self._non_voter_detector.detect_non_voter(self._wal.member_id, is_relevant)
+        self.report = replace(self.report, is_disconnected_non_voter=is_non_voter)
         if archive and archive.corrupt_read_time > self._process.start_time and self._process.is_running:
             self._verifier.set_state(DatabaseState.DAMAGED)
         was_running = self._process.is_running
@@ -203,7 +215,8 @@ class EtcdMember:
         if status is None or is_blocked:
             return ReplicaState.NO_QUORUM, self._hang_watchdog.describe_silence()
         detail = (
-            await self._complete_catch_up(status, peers)
+            await self._identify_disk(status)
+            or await self._complete_catch_up(status, peers)
             or await self._verifier.verify_database(self.report, peers)
             or await self._find_stall(status)
         )
@@ -271,7 +284,7 @@ class EtcdMember:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
         marker = replace(marker, defect=defect)
         self.report = replace(self.report, marker=marker)
-        if self._other_owner_name:
+        if self._has_peer_disk:
             return
         if marker.defect and self._process.is_running:
             await self._stop_process()
@@ -312,8 +325,7 @@ class EtcdMember:
         return has_quorum and any(peer.is_verified_voter for peer in peers)
 
     async def _probe_peer_port(self) -> bool:
-        peer_url = self._config.format_local_url(self._config.address.etcd_peer_port)
-        return await fetch_cluster_version(self._session, peer_url) is not None
+        return await fetch_cluster_version(self._session, self._peer_url) is not None
 
     async def _kill_if_hung(self, status: MemberStatus | None, peers: Sequence[ReplicaReport]) -> None:
         """A restart under the same identity is safe whatever the state of the peers."""
@@ -337,7 +349,7 @@ class EtcdMember:
         self._mark_stopped()
 
     async def _save_marker(self, marker: Marker) -> None:
-        await asyncio.to_thread(self._markers.save_marker, marker)
+        await asyncio.to_thread(self._markers.save_marker, marker, bool(self._disk_owner_name))
         self._marker_save_time = time.monotonic()
         self.report = replace(self.report, marker=marker)
 
@@ -346,7 +358,7 @@ class EtcdMember:
         if fault := await self._key_check.find_fault(peers):
             return fault
         action, reason = decide_start(self.report, peers, len(self._config.replicas))
-        if action is Action.WAIT and self._other_owner_name:
+        if action is Action.WAIT and self._has_peer_disk:
             return (
                 f"{self.report.marker.defect}; if two volumes were swapped, swap them back and restart; "
                 "otherwise this replica rejoins once the others have a quorum"
@@ -371,7 +383,9 @@ class EtcdMember:
         elif action is Action.REJOIN:
             etcd = self._connect_to_quorum(peers)
             await replace_unresolvable_urls(etcd, self._config, peers)
-            if sum(peer.has_quorum for peer in peers) < self._config.majority_count:
+            # Until it is verified, a peer may run this replica's member from a swapped disk.
+            voter_count = sum(p.is_verified_voter if self._has_peer_disk else p.has_quorum for p in peers)
+            if voter_count < self._config.majority_count:
                 # Their quorum may depend on a machine that still runs the identity which a rejoin retires.
                 return f"{reason}; the other replicas must form a quorum without {self._config.name}"
             stalled_names = [
@@ -383,7 +397,7 @@ class EtcdMember:
         if action is not Action.RESUME:
             self.report = replace(self.report, position=None)
             await asyncio.to_thread(self._delete_member_directory)
-            self._other_owner_name = ""
+            self._disk_owner_name = self._config.name
         await self._save_marker(marker)
         self._catch_up_index = max(
             (progress.commit_index for progress in marker.progress.values()), default=0
@@ -412,6 +426,17 @@ class EtcdMember:
         if name == self._config.name:
             return self._etcd
         return create_etcd_client(next(p for p in self._config.peers if p.name == name), self._session)
+
+    async def _identify_disk(self, status: MemberStatus) -> str:
+        """Stop a member that the membership shows to be a peer's. Return why, or an empty string."""
+        if not self._disk_owner_name:
+            names = {m.id: get_replica_name(m, self._config) for m in await self._etcd.list_members()}
+            self._disk_owner_name = names.get(status.header.member_id, "")
+            if self._has_peer_disk:
+                await self._stop_process()
+                self._ignore_disk(self._disk_owner_name)
+                return self.report.marker.defect
+        return ""
 
     async def _complete_catch_up(self, status: MemberStatus, peers: Sequence[ReplicaReport]) -> str:
         """Promote a non-voter that has caught up. Return what is still missing, or an empty string."""

@@ -82,8 +82,13 @@ class MarkerStore:
             return saved.marker
         return Marker(defect="the etcd directory was copied or replaced", progress=saved.marker.progress)
 
-    def save_marker(self, marker: Marker) -> None:
-        """A crash or a full disk at any point leaves either the old or the new marker valid."""
+    def save_marker(self, marker: Marker, is_own_member: bool = True) -> None:
+        """A crash or a full disk at any point leaves either the old or the new marker valid.
+
+        Args:
+            is_own_member: Whether the etcd directory is known to be this replica's, and not a peer's.
+        """
+        owner = self._owner if is_own_member else DiskOwner(self._owner.cluster_id)
         self._etcd_path.mkdir(mode=0o700, parents=True, exist_ok=True)
         saved = self._read_file()
         sentinel_name = _SENTINEL_NAMES[bool(saved and saved.sentinel_name == _SENTINEL_NAMES[0])]
@@ -97,8 +102,8 @@ class MarkerStore:
             sentinel_path.name,
             sentinel_path.stat().st_ctime_ns,
             _compute_checksum(marker),
-            self._owner,
-            self._owner.compute_checksum(),
+            owner,
+            owner.compute_checksum(),
         )
         write_file_durably(self._path, msgspec.json.encode(saved))
 

@@ -24,7 +24,7 @@ def _format_retired_url(name: str, member: MemberRecord) -> str:
     return f"unix://retired-{name}-{member.id:x}:0"
 
 
-def _get_replica_name(member: MemberRecord, config: ReplicaConfig) -> str:
+def get_replica_name(member: MemberRecord, config: ReplicaConfig) -> str:
     """The URL has precedence, since a copy of the member's disk can publish another name for it."""
     for replica in config.replicas:
         if member.peer_urls[0] in (format_peer_url(replica), _format_retired_url(replica.name, member)):
@@ -41,9 +41,9 @@ def _find_surplus_voter(members: Sequence[MemberRecord], config: ReplicaConfig) 
     if len(voters) < len(config.replicas):
         return None
     for successors in (voters, members):
-        names = [_get_replica_name(member, config) for member in successors]
+        names = [get_replica_name(member, config) for member in successors]
         for voter in voters:
-            name = _get_replica_name(voter, config)
+            name = get_replica_name(voter, config)
             if names.count(name) > 1 and voter.peer_urls[0] == _format_retired_url(name, voter):
                 return voter
     return None
@@ -82,12 +82,12 @@ class Rejoiner:
         for member in members:
             if member.is_learner:
                 # etcd admits one non-voter at a time, so an abandoned one would block every rejoin.
-                name = _get_replica_name(member, config)
+                name = get_replica_name(member, config)
                 if name in reachable_names and self._may_be_catching_up(member, name in stalled_names):
                     raise FleetgradError(f"another replica is rejoining at {member.peer_urls[0]}")
                 await etcd.remove_member(member.id)
         for member in members:
-            if not member.is_learner and _get_replica_name(member, config) == config.name:
+            if not member.is_learner and get_replica_name(member, config) == config.name:
                 await etcd.set_peer_url(member.id, _format_retired_url(config.name, member))
         peer_url = format_peer_url(config.address)
         return {

@@ -121,10 +121,13 @@ def _decide_reinstatement(
 
     Suspect disks are reinstated one at a time, highest log first, until exactly a majority may run. Every
     election then needs the vote of the highest log, which holds each committed entry that is on any disk.
+    The disk of an unfinished rejoin has no vote, so it counts as empty.
     """
     majority_count = len(reports) // 2 + 1
-    last_entries = {report.name: report.position.last_entry for report in reports if report.position}
-    suspects = [r.name for r in reports if r.position and (r.marker.defect or r.name == own.name)]
+    last_entries = {
+        r.name: r.position.last_entry for r in reports if r.position and not r.is_disconnected_non_voter
+    }
+    suspects = [r.name for r in reports if r.name in last_entries and (r.marker.defect or r.name == own.name)]
     if len(last_entries) - len(suspects) >= majority_count:
         return StartDecision(Action.WAIT, f"{defect}; the other replicas must form a quorum")
     if len(last_entries) < majority_count:

@@ -80,6 +80,7 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     """Of the replica's data. Empty if that is unknown, as before release 0.7.0."""
     server_key_digest: str = ""
     """Empty if the replica cannot load its key, and before release 0.7.0."""
+    is_disconnected_non_voter: bool = False
 
     @property
     def process_problem(self) -> str:
