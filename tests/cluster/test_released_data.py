@@ -97,6 +97,7 @@ def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
     assert_archive_is_whole(path, expected, read_only=False)
 
 
+@pytest.mark.usefixtures("fixture_addresses")  # a restore is refused while the original runs
 def test_backup_is_restored(tmp_path, expected):
     report = run_command(tmp_path / "restored", "backup", "restore", tmp_path / "backup")
     assert report["backup_version"] == len(expected["policy_digests"]) - 1
