@@ -10,6 +10,7 @@ import pytest
 from examples.controller.run_controller import SimulatedBuilding, run_hour
 from fleetgrad.agent.building import BuildingController, Readings
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.store import FileStore
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.config.learning import PolicyConfig
 from fleetgrad.config.scenario import load_scenario
@@ -116,6 +117,25 @@ def test_harmful_version_is_trained_on_but_does_not_act(tmp_path, good_policy):
         assert site.controller.acting_version == expected_version
         assert origin == ("fallback" if expected_version is None else "policy")
         assert site.request_gradient(policy).policy is policy
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+@pytest.mark.parametrize(("server_public_key", "expected_version"), [(b"first", 3), (b"second", None)])
+def test_best_version_acts_only_for_its_own_cluster(
+    tmp_path, good_policy, is_upgrade, server_public_key, expected_version
+):
+    site, store = Site(tmp_path), FileStore(tmp_path)
+    site.run_hour(replace(good_policy, server_public_key=b"first"), 0)
+    site.controller._records.save_best_policy(BASIS.spec, site.controller._best_policy)
+    if is_upgrade:
+        document = store.read("best-policy")
+        store.write("best-policy", {name: document[name] for name in ("spec", "version", "update")})
+        store.write("policy", {"owner": ["device", b"first".hex(), document["spec"]]})
+        site.restart_controller()
+        store.write("policy", {})
+    site.restart_controller()
+    site.run_hour(replace(HARMFUL_POLICY, server_public_key=server_public_key), 1)
+    assert site.controller.acting_version == expected_version
 
 
 def test_device_outside_the_rollout_keeps_its_schedule_and_trains(tmp_path, good_policy):

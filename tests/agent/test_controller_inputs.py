@@ -211,6 +211,41 @@ def test_daylight_saving_day_is_ordinary(tmp_path, hours):
 
 
 @pytest.mark.parametrize(
+    ("date", "hours"),
+    [
+        (datetime.date(2026, 3, 8), [0, 1, 3, 4]),  # United States
+        (datetime.date(2026, 3, 29), [0, 1, 2, 4]),  # Finland
+        (datetime.date(2026, 11, 1), [0, 1, 2, 3, 4]),  # without a call in the repeated hour
+    ],
+)
+def test_only_some_arrays_need_follow_a_real_clock_change(tmp_path, date, hours):
+    prices = create_plan(hour_count=23 if date.month == 3 else 25).prices
+    controller, plan = create_controller(tmp_path), create_plan()._replace(date=date, prices=prices)
+    np.testing.assert_array_equal(convert_plan(plan)["prices"], create_plan().prices)
+    for hour in hours:
+        run_day(controller, POLICY, plan, [hour])
+        assert controller.fault == DeviceFault.NONE
+
+
+@pytest.mark.parametrize("hour_count", [23, 25])
+@pytest.mark.parametrize("calls_per_hour", [1, 2])
+def test_plan_for_a_clock_change_that_did_not_occur_is_discarded(tmp_path, hour_count, calls_per_hour):
+    for hour in np.arange(5).repeat(calls_per_hour):
+        controller = create_controller(tmp_path)
+        (setpoints,) = run_day(controller, POLICY, create_plan(hour_count=hour_count), [hour])
+    assert (controller.fault, setpoints.origin) == (DeviceFault.INVALID_PLAN, "fallback")
+    assert not any(record.has_plan for record in create_controller(tmp_path)._records)
+    assert run_day(controller, POLICY, create_plan(), [5])[0].origin == "policy"
+
+
+def test_repeated_call_supplies_a_missing_indoor_temperature(tmp_path):
+    controller = create_controller(tmp_path)
+    run_day(controller, POLICY, create_plan(), [15], Readings(math.nan, 32, 0))
+    assert run_day(controller, POLICY, create_plan(), [15])[0].origin == "policy"
+    assert controller.fault == DeviceFault.NONE
+
+
+@pytest.mark.parametrize(
     ("changes", "expected_fault", "expected_origin"),
     [
         ({"irradiance": np.full(24, -0.001)}, DeviceFault.NONE, "policy"),
@@ -218,6 +253,8 @@ def test_daylight_saving_day_is_ordinary(tmp_path, hours):
         ({"outdoor_temperatures": np.full(24, math.nan)}, DeviceFault.INVALID_PLAN, "fallback"),
         ({"outdoor_temperatures": np.zeros(24)}, DeviceFault.INVALID_PLAN, "fallback"),
         ({"prices": [0.1]}, DeviceFault.INVALID_PLAN, "fallback"),
+        ({"prices": np.ones(23)}, DeviceFault.INVALID_PLAN, "fallback"),
+        ({"is_event": np.zeros(25)}, DeviceFault.INVALID_PLAN, "fallback"),
         ({"date": None}, DeviceFault.INVALID_CLOCK, "fallback"),
     ],
 )

@@ -83,3 +83,11 @@ def test_cold_idle_home_has_a_fault_only_if_it_can_heat(furnace, expected):
     for _ in range(24):
         check.record_step(np.array(observation), np.zeros(1))
     assert check.end_episode() == expected
+
+
+def test_one_invalid_observation_does_not_hide_invalid_rewards():
+    check = InputCheck()
+    for index in range(96):
+        check.record_step(np.full(3, math.nan if index == 50 else 0.0), np.zeros(1))
+        check.record_reward(math.nan)
+    assert check.end_episode() == DeviceFault.INVALID_REWARD

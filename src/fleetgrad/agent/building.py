@@ -26,9 +26,11 @@ from fleetgrad.estimation.building_inputs import (
     convert_plan,
     convert_readings,
     convert_time,
+    select_plan_arrays,
 )
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
 from fleetgrad.estimation.building_model.population import Nameplate
+from fleetgrad.estimation.clock_changes import contradicts_calls
 from fleetgrad.estimation.day_records import (
     DISABLED_SETPOINT,
     DayRecord,
@@ -75,6 +77,13 @@ def _convert_checked_plan(
         arrays["outdoor_temperatures"][:] = np.nan
         return arrays, math.nan
     return arrays, readings.outdoor_temperature
+
+
+def _discard_shifted_arrays(plan: DayPlan, today: DayRecord, arrays: dict[str, FloatArray]) -> None:
+    """Remove from `arrays` and `today` what was converted for a clock change that did not occur."""
+    for name, values in select_plan_arrays(plan).items():
+        if contradicts_calls(len(values), plan.date, today.call_counts):
+            arrays[name][:] = getattr(today, name)[:] = np.nan
 
 
 class BuildingController:
@@ -160,12 +169,14 @@ class BuildingController:
                 hour = state.estimate_hour(convert_hour(hour))
                 arrays, outdoor_temperature = _convert_checked_plan(plan, hour, readings)
                 state.advance_clock(time, today is not None, hour, outdoor_temperature)
-                if today is None:
+                if plan is None or today is None:
                     faults.append(DeviceFault.INVALID_CLOCK)
                     undated_day = DayRecord(0)  # it is not logged, but its forecast selects the mode
                     undated_day.apply_plan(arrays, hour)
                     undated_day.select_mode(self._nameplate, None)
                 else:
+                    today.call_counts[hour] += 1
+                    _discard_shifted_arrays(plan, today, arrays)
                     faults += self._record_inputs(today, hour, arrays, readings, panel_switch)
                     may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
                     setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
@@ -297,7 +308,8 @@ class BuildingController:
     def _check_version(self, latest: Policy, today: DayRecord, hour: int) -> _CheckResult | None:
         """Return what acts from `hour` on, or None for the own thermostat. Keep the better version."""
         best = self._best_policy
-        if not (best and latest.min_valid_version <= best.version <= latest.version):
+        is_same_cluster = best and best.server_public_key == latest.server_public_key
+        if not (best and is_same_cluster and latest.min_valid_version <= best.version <= latest.version):
             best, self._best_policy = latest, None
         task, spec = self._get_task(latest), self._basis.spec
         parameters = [self._basis.reconstruct(policy.coefficients) for policy in (best, latest)]

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fleetgrad.agent.control_state import ControlState
+from fleetgrad.agent.persistence import read_server_public_key
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.estimation.building_inputs import Readings
@@ -67,13 +68,13 @@ class DayLog:
         return today
 
     def record_readings(self, hour: int, readings: Readings) -> None:
-        """Start `hour` of the latest day and finish the hour before, unless an earlier call did."""
+        """Start `hour` of the latest day and finish the hour before. A repeated call only fills gaps."""
         today, self._has_recorded = self._records[-1], True
-        if not math.isnan(today.setpoints[hour]):
-            return
-        today.start_temperatures[hour] = readings.indoor_temperature
-        today.measured_outdoor_temperatures[hour] = readings.outdoor_temperature
-        if record := self._find_previous_hour(hour):
+        if math.isnan(today.start_temperatures[hour]):
+            today.start_temperatures[hour] = readings.indoor_temperature
+        if math.isnan(today.measured_outdoor_temperatures[hour]):
+            today.measured_outdoor_temperatures[hour] = readings.outdoor_temperature
+        if math.isnan(today.setpoints[hour]) and (record := self._find_previous_hour(hour)):
             record.finish_hour(self._nameplate, hour - 1, readings)
             if record is not today:
                 self.save_day(record)
@@ -99,14 +100,21 @@ class DayLog:
             if document["spec"] != spec.fingerprint.hex():
                 return None
             blocks = decode_update(b64decode(document["update"]), spec.block_size, spec.block_count)
-            return Policy(int(document["version"]), Coefficients(spec.block_size).add_deltas(blocks))
+            if "server_public_key" not in document:  # up to release 0.6.0, only the agent saved it
+                document["server_public_key"] = read_server_public_key(FileStore(self._directory)).hex()
+                self._write_document("best-policy", document)
+            return Policy(
+                int(document["version"]),
+                Coefficients(spec.block_size).add_deltas(blocks),
+                server_public_key=bytes.fromhex(document["server_public_key"]),
+            )
 
         return self._read_document("best-policy", decode_policy)
 
     def save_best_policy(self, spec: PolicySpec, policy: Policy) -> None:
         update = b64encode(encode_update(policy.coefficients.blocks)).decode()
         document = {"spec": spec.fingerprint.hex(), "version": policy.version, "update": update}
-        self._write_document("best-policy", document)
+        self._write_document("best-policy", document | {"server_public_key": policy.server_public_key.hex()})
 
     def _decode_day(self, document: Document) -> DayRecord:
         record = DayRecord.from_document(document)

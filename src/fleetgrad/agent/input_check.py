@@ -98,6 +98,8 @@ class InputCheck:
         self._previous = None
         if self._invalid_steps:
             sensor_share, reward_share = np.mean(self._invalid_steps, axis=0)
-            if max(sensor_share, reward_share) > _MAX_INVALID_SHARE:
-                return DeviceFault.INVALID_SENSOR if sensor_share else DeviceFault.INVALID_REWARD
+            if sensor_share > _MAX_INVALID_SHARE:
+                return DeviceFault.INVALID_SENSOR
+            if reward_share > _MAX_INVALID_SHARE:
+                return DeviceFault.INVALID_REWARD
         return _diagnose_building(np.array(self._hours)) if self._hours else DeviceFault.NONE

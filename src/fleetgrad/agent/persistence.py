@@ -32,6 +32,12 @@ MAX_UNSAVED_SECONDS = 3600.0
 logger = logging.getLogger(__name__)
 
 
+def read_server_public_key(store: StateStore) -> bytes:
+    """Return the key of the cluster from which the agent saved a policy, or b"" if it saved none."""
+    document = store.read("policy")
+    return bytes.fromhex(document["owner"][1]) if document else b""
+
+
 class Persistence:
     def __init__(
         self,

@@ -16,6 +16,7 @@ from fleetgrad.estimation.building_model.observations import (
     HOME_OBSERVATION_SCHEMA,
 )
 from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
+from fleetgrad.estimation.clock_changes import find_day_lengths
 
 PLAN_RANGES = {
     "outdoor_temperatures": (-60, 60),
@@ -106,17 +107,24 @@ def convert_readings(readings: Readings | None) -> Readings:
     return Readings(*(convert_number(getattr(readings, name, None), *limits) for name, limits in ranges))
 
 
+def select_plan_arrays(plan: DayPlan | None) -> dict[str, FloatArray]:
+    """Return the arrays of `plan` whose length is valid.
+
+    23 or 25 values are valid if all arrays have that many, or if the date has in some time zone.
+    """
+    arrays = {name: _convert_values(getattr(plan, name, None), *PLAN_RANGES[name]) for name in PLAN_RANGES}
+    lengths, date = {len(values) for values in arrays.values()}, getattr(plan, "date", None)
+    valid_lengths = lengths & {HOUR_COUNT - 1, HOUR_COUNT + 1}
+    if valid_lengths and len(lengths) > 1:
+        valid_lengths &= find_day_lengths(date) if isinstance(date, datetime.date) else set()
+    return {name: values for name, values in arrays.items() if len(values) in {HOUR_COUNT, *valid_lengths}}
+
+
 def convert_plan(plan: DayPlan | None) -> dict[str, FloatArray]:
     """Return each array of `plan` with one value for each of the 24 hours of the clock."""
-    arrays = {}
-    for name, limits in PLAN_RANGES.items():
-        values = _convert_values(getattr(plan, name, None), *limits)
-        hours, extra_count = np.arange(HOUR_COUNT), len(values) - HOUR_COUNT
-        arrays[name] = (
-            values[hours + extra_count * (hours >= _CLOCK_CHANGE_HOUR)]
-            if abs(extra_count) <= 1
-            else np.full(HOUR_COUNT, np.nan)
-        )
+    arrays, hours = {name: np.full(HOUR_COUNT, np.nan) for name in PLAN_RANGES}, np.arange(HOUR_COUNT)
+    for name, values in select_plan_arrays(plan).items():
+        arrays[name][:] = values[hours + (len(values) - HOUR_COUNT) * (hours >= _CLOCK_CHANGE_HOUR)]
     return arrays
 
 

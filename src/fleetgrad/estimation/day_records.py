@@ -61,6 +61,7 @@ class DayRecord:
     setpoints: FloatArray = field(default_factory=create_missing_hours)
     heating_setpoints: FloatArray = field(default_factory=create_missing_hours)
     is_policy: FloatArray = field(default_factory=create_missing_hours)  # NaN if the occupant decided
+    call_counts: FloatArray = field(default_factory=lambda: np.zeros(HOUR_COUNT))
     # Known at its end.
     end_temperatures: FloatArray = field(default_factory=create_missing_hours)
     load_ratios: FloatArray = field(default_factory=create_missing_hours)

@@ -1,0 +1,22 @@
+# firmware-3: An array of 23 or 25 values shifts an ordinary day's plan
+
+Found by the model tester of the `firmware` area. On 14 July, prices and events without their last hour ran an hour late, with no fault. The
+building pre-cooled in the event's first hour (1.98 kWh).
+
+**Cause.** `convert_plan` took every array of 23 or 25 values as a clock change, on any date.
+
+**Fix.** Such an array needs either all other arrays to agree, or some zone of the time zone database to change its clock on that date. The
+day's record also counts the calls of each hour. If they show that no hour was skipped or repeated, the array and its earlier values of the
+day are discarded, so the day enters no fit.
+
+Two simpler rules were rejected without a trial. Refusing all unequal lengths would stop a fleet whose occupancy always has 24 values, twice
+a year. Using the system's own zone would stop firmware that runs in UTC and converts the time itself.
+
+Without the device's zone, three cases remain undecidable: the first four hours of such a day, a day whose calls start after hour 0, and 25
+values on a date on which another zone repeats an hour. The first two need all five arrays to be wrong, or such a date.
+
+**Test.** `test_plan_for_a_clock_change_that_did_not_occur_is_discarded` and `test_invalid_plan_is_reported_until_it_is_repaired` in
+tests/agent/test_controller_inputs.py.
+
+**Cost.** A day's record has 24 more numbers. A plan with unequal lengths of 23 or 25 reads the time zone database once a day, and is
+invalid on a device without one.
