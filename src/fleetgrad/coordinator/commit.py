@@ -6,7 +6,7 @@ at any action, and several may run at once: each append is a compare-and-swap of
 """
 
 import enum
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.early_rows import EarlyRows
 from fleetgrad.coordinator.entries import ChainError, Enrolment, EntryBody, Round
+from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
 from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.rounds import RoundResult, compute_round
+from fleetgrad.coordinator.rounds import RoundResult, compute_round, remove_replaced_keys
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
@@ -116,12 +117,12 @@ def commit_round(
     if result.has_too_few_rows and result.step_result is None and (yield WaitForRows(pulled)):
         return None
     try:
-        return (yield from _append_result(committed, parent.head_index, result))
+        return (yield from _append_result(committed, parent.head_index, result, candidates))
     except ChainError as error:
         if not _has_same_candidates(pulled, committed.state):
             return None
         result = compute_round(committed, PausingLearner(f"invalid entry: {error}"), candidates)
-    return (yield from _append_result(committed, committed.state.head_index, result))
+    return (yield from _append_result(committed, committed.state.head_index, result, candidates))
 
 
 def resume_commit(commit: RoundCommit, action_result: object) -> Action | Round | None:
@@ -137,7 +138,9 @@ def _has_same_candidates(pulled: State, state: State) -> bool:
     return (state.slot_span, state.active_block) == (pulled.slot_span, pulled.active_block)
 
 
-def _append_result(committed: CommittedState, parent_index: int, result: RoundResult) -> RoundCommit:
+def _append_result(
+    committed: CommittedState, parent_index: int, result: RoundResult, candidates: list[Candidate]
+) -> RoundCommit:
     """An automatic rollback precedes its paused round. It is certain once its pause is appended."""
     body = result.body
     if pause := result.step_result and create_automatic_pause(committed, result.step_result):
@@ -145,10 +148,23 @@ def _append_result(committed: CommittedState, parent_index: int, result: RoundRe
         parent_index = yield from _append_body(committed, parent_index, pause)
         rollback = create_planned_entry(committed) if parent_index else None
         parent_index = (yield from _append_body(committed, parent_index, rollback)) if rollback else 0
-    return body if parent_index and (yield from _append_body(committed, parent_index, body)) else None
+    is_appended = parent_index and (yield from _append_body(committed, parent_index, body, candidates))
+    return body if is_appended else None
 
 
-def _append_body(committed: CommittedState, parent_index: int, body: EntryBody) -> _Machine[int]:
+def _has_replaced_key(committed: CommittedState, body: Round, candidates: Sequence[Candidate]) -> bool:
+    """Return whether `body` decides a submission that no current key has authenticated."""
+    valid_keys = {
+        (c.agent_index, c.sequence, c.digest) for c in remove_replaced_keys(committed, list(candidates))
+    }
+    return any(
+        (r.agent_index, r.sequence, r.digest) not in valid_keys for r in decode_manifest(body.manifest)
+    )
+
+
+def _append_body(
+    committed: CommittedState, parent_index: int, body: EntryBody, candidates: Sequence[Candidate] = ()
+) -> _Machine[int]:
     """Append `body` after `parent_index`, or after later entries that cannot have changed it.
 
     End with its index, or with 0 if it is obsolete.
@@ -160,6 +176,8 @@ def _append_body(committed: CommittedState, parent_index: int, body: EntryBody) 
         if not all(isinstance(entry.body, Enrolment) for entry in later_entries):
             return 0
         if isinstance(body, Round):
+            if state.head_index > parent_index and _has_replaced_key(committed, body, candidates):
+                return 0
             body = replace(body, next_close_seconds=reading.next_close_seconds)
         parent_index, index = state.head_index, state.head_index + 1
         data = create_entry(state, body, reading.unix_time)

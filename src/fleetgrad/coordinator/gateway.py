@@ -41,7 +41,6 @@ from fleetgrad.protocol.codec import (
 )
 from fleetgrad.protocol.envelope import (
     EnvelopeError,
-    compute_agent_id,
     read_agent_id,
 )
 from fleetgrad.protocol.messages import (
@@ -180,7 +179,8 @@ class Gateway:
                     self._rollback_version = max(self._rollback_version, step.version)
                 case Enrolment(devices=devices):
                     for device in devices:
-                        self._sessions.evict_session(compute_agent_id(device.name))
+                        if agent_index := self._sessions.update_session(device):
+                            self.pending.remove_other_keys(agent_index, device.public_key)
                 case Revocation(agent_indexes=agent_indexes):
                     self._sessions.revoke_sessions(set(agent_indexes))
                     for agent_index in agent_indexes:
@@ -338,9 +338,10 @@ class Gateway:
             if block_index >= spec.block_count or not is_valid_encoding(spec, gradient):
                 # A round records the refusal, so that a query, which has no payload, gets it too.
                 submission = dataclasses.replace(submission, gradients={})
-        if needs_settings:  # its gradients are another job's, and its round decides empty ones as stale
+        # A round refuses empty gradients, also if the settings or the quarantine change before its slot.
+        if needs_settings or session.agent_index in self._committed.list_quarantined():
             submission = dataclasses.replace(submission, gradients=dict.fromkeys(submission.gradients, b""))
-        self.pending.add(session.agent_index, submission, digest)
+        self.pending.add(session.agent_index, submission, digest, session.public_key)
         outcome = self._find_pending_outcome(session, submission.sequence, digest)
         return outcome or Outcome(submission.sequence, OutcomeCode.OVERLOADED)
 

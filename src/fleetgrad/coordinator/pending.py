@@ -20,6 +20,8 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     gradient: bytes
     """The encoded gradient of the active block; empty if the submission does not have that block."""
     is_malformed: bool = False
+    public_key: bytes = b""
+    """The key that authenticated it. Empty from a gateway before release 0.7.0."""
 
     @property
     def refusal_code(self) -> OutcomeCode:
@@ -29,7 +31,7 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class PendingSubmissions:
     def __init__(self) -> None:
-        self._queues: dict[int, dict[int, tuple[bytes, Submission, int]]] = {}
+        self._queues: dict[int, dict[int, tuple[bytes, Submission, int, bytes]]] = {}
         self.arrival_count = 0
         """Numbers the submissions, so that a pull can leave out those of an earlier pull."""
 
@@ -37,12 +39,12 @@ class PendingSubmissions:
     def agent_count(self) -> int:
         return len(self._queues)
 
-    def add(self, agent_index: int, submission: Submission, digest: bytes) -> None:
+    def add(self, agent_index: int, submission: Submission, digest: bytes, public_key: bytes) -> None:
         """Hold `submission`, unless its key is already held or a limit is reached.
 
         One without gradients stands for a malformed one.
         """
-        queue, record = self._queues.get(agent_index), (digest, submission, self.arrival_count)
+        queue, record = self._queues.get(agent_index), (digest, submission, self.arrival_count, public_key)
         self.arrival_count += 1
         if queue is None:
             if len(self._queues) < MAX_PENDING_AGENTS:
@@ -71,6 +73,12 @@ class PendingSubmissions:
     def remove_agent(self, agent_index: int) -> None:
         self._queues.pop(agent_index, None)
 
+    def remove_other_keys(self, agent_index: int, public_key: bytes) -> None:
+        """Remove the agent's submissions that another key than `public_key` authenticated."""
+        for sequence, (*_, key) in list(self._queues.get(agent_index, {}).items()):
+            if key != public_key:
+                self.remove(agent_index, sequence)
+
     def list_candidates(
         self, has_slot: Callable[[int], bool], block_index: int, first_arrival: int = 0
     ) -> list[Candidate]:
@@ -82,8 +90,9 @@ class PendingSubmissions:
                 digest,
                 submission.gradients.get(block_index, b""),
                 not submission.gradients,
+                public_key,
             )
             for agent_index, queue in self._queues.items()
-            for sequence, (digest, submission, arrival) in queue.items()
+            for sequence, (digest, submission, arrival, public_key) in queue.items()
             if arrival >= first_arrival and has_slot(agent_index)
         ]

@@ -113,10 +113,16 @@ def _compute_chosen_slot_bound(committed: CommittedState, forecast: Forecast, ro
     )
 
 
+def remove_replaced_keys(committed: CommittedState, candidates: list[Candidate]) -> list[Candidate]:
+    """Return `candidates` without those that a replaced key authenticated."""
+    public_keys = committed.find_public_keys({c.agent_index for c in candidates if c.public_key})
+    return [c for c in candidates if not c.public_key or c.public_key == public_keys.get(c.agent_index)]
+
+
 def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
     """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
     state = committed.state
-    by_key = {(c.agent_index, c.sequence): c for c in candidates}
+    by_key = {(c.agent_index, c.sequence): c for c in remove_replaced_keys(committed, list(candidates))}
     keys = sorted(by_key)  # in order, the index lookups touch each page once
     decided_keys = committed.find_decided_keys(keys)
     undecided_keys = [key for key in keys if key not in decided_keys]

@@ -7,8 +7,11 @@ import sys
 from collections import OrderedDict
 from collections.abc import Iterable
 
+import msgspec
+
 from fleetgrad.coordinator.committed import AgentRecord, CommittedState
-from fleetgrad.protocol.envelope import EnvelopeError, SessionKeys, derive_public_key
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.protocol.envelope import EnvelopeError, SessionKeys, compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import DeviceActivity, DeviceFault, DeviceReport, Request
 
 MAX_SESSIONS = 250_000
@@ -33,6 +36,7 @@ class Session:
         "keys",
         "labels_json",
         "next_refusal_time",
+        "public_key",
         "report",
         "report_time",
         "virtual_time",
@@ -42,6 +46,7 @@ class Session:
         self.agent_id = agent_id
         self.agent_index = record.agent_index
         self.is_revoked = record.is_revoked
+        self.public_key = record.public_key
         self.keys = keys
         self.labels_json = sys.intern(record.labels_json)  # most devices share theirs with many others
         self.fault = DeviceFault.NONE
@@ -119,8 +124,19 @@ class SessionCache:
             self._sessions.popitem(last=False)
         return session
 
-    def evict_session(self, agent_id: int) -> None:
-        self._sessions.pop(agent_id, None)
+    def update_session(self, device: Device) -> int | None:
+        """Apply an enrolment, and return the agent index if the device had a session.
+
+        Only a new key ends the session, since the replay window belongs to the key.
+        """
+        agent_id = compute_agent_id(device.name)
+        if (session := self._sessions.get(agent_id)) is None:
+            return None
+        if session.public_key == device.public_key:
+            session.labels_json = sys.intern(msgspec.json.encode(device.labels).decode())
+        else:
+            del self._sessions[agent_id]
+        return session.agent_index
 
     def revoke_sessions(self, agent_indexes: set[int]) -> None:
         for session in self._sessions.values():

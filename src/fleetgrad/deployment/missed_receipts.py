@@ -97,6 +97,8 @@ def _check_restore(
 
 def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> Iterator[tuple[Receipt, str]]:
     """Yield each change that `archive` neither has nor supersedes, as its receipt and a description."""
+    if archive.state.version < archive.head_index:  # only a restore skips version numbers
+        return
     entries, min_version = list(archive.iterate_admin_entries())[::-1], 0
     for entry in entries:
         if isinstance(entry.body, Rollback) and entry.body.reason == RESTORE_REASON:

@@ -132,6 +132,10 @@ class Archive:
     def count_enrolled_agents(self) -> int:
         return self.agents.count_agents()[0]
 
+    def find_public_keys(self, agent_indexes: Collection[int]) -> dict[int, bytes]:
+        records = self.agents.find_agents("agent_index", sorted(agent_indexes))
+        return {agent_index: record.public_key for agent_index, record in records.items()}
+
     def find_revoked(self, agent_indexes: Collection[int]) -> set[int]:
         return self.agents.find_revoked(agent_indexes)
 
