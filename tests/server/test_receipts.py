@@ -9,7 +9,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from fleetgrad.coordinator.entries import Enrolment, Rollback, Rollout, Step
+from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Rollback, RollbackPlan, Rollout, Step
+from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
 from fleetgrad.deployment import creation
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.update_codec import encode_update
@@ -308,3 +309,22 @@ def test_later_receipt_under_a_replaced_server_key_fails_the_restore(cluster):
     cluster.restore_backup(cluster.create_backup("replaced"))
     with pytest.raises(InputError, match="the server key was replaced"):
         cluster.restore_backup(backup_directory)
+
+
+def test_receipt_of_a_trial_restore_is_not_applied_to_production(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.restore_backup(backup_directory, "--allow-running-original")
+    cluster.operators.append(cluster.root / "restored-1" / "administrator")
+    cluster.run_command("agents", "revoke", "a", operator=2)
+    cluster.restore_backup(cluster.create_backup("trial"), operators=[2])
+    with pytest.raises(InputError, match="--allow-running-original"):
+        cluster.restore_backup(backup_directory, operators=[2])
+    cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[2])
+    assert not cluster.read_state()[0]["a"].is_revoked
+
+
+def test_restore_completes_an_automatic_rollback_that_the_backup_interrupted(cluster):
+    change_weights(cluster)
+    cluster.append_body(OperatorPause(f"{AUTOMATIC_PAUSE_PREFIX}test", RollbackPlan(0, b"", "test", 20)))
+    cluster.restore_backup(cluster.create_backup())
+    assert cluster.archive.state.policy_digest == cluster.archive.get_coefficients(0).digest

@@ -77,7 +77,8 @@ def restore_backup(
     warning = (
         "no device acts on the policy until `fleetgrad rollout set`; rollbacks, exclusions, quarantines, "
         f"enrolments, key rotations and revocations after {report.backup_time} {scope} are undone; "
-        "restore again with --receipts for each `administrator` directory that made them, or repeat them"
+        "restore again with --receipts for each `administrator` directory that made them, or repeat them; "
+        "also repeat each later `training pause`, `configure` and `update`, which have no receipts"
     )
     print_result(
         {"directory": str(directory.absolute()), **msgspec.structs.asdict(report), "warning": warning},

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fleetgrad.config.replica import ClusterLayout
 from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout
@@ -18,12 +19,15 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin.changes.devices import convert_record, is_simulated_name
 from fleetgrad.server.admin.changes.writes import create_revocation
-from fleetgrad.server.admin.client.receipts import Receipt, read_receipts
+from fleetgrad.server.admin.client.receipts import RECEIPTS_DIRECTORY, Receipt, read_receipts
 from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
+from fleetgrad.server.files import write_file_durably
 from fleetgrad.storage.archive import Archive
 
 _MAX_LISTED_CHANGE_COUNT = 20
+_TRIAL_FILE = "trial"
+"""Beside the receipts of a cluster that tests a backup. It has the first version of that cluster."""
 
 
 class ReceiptFiles(NamedTuple):
@@ -32,7 +36,8 @@ class ReceiptFiles(NamedTuple):
 
 
 class Replay(NamedTuple):
-    source_version: int
+    source_version: int | None
+    """Of the rollback to repeat, if any."""
     enrolment_count: int
     revocation_count: int
     failures: list[str]
@@ -54,6 +59,26 @@ def collect_receipts(
     results = [read_receipts(directory, public_key) for directory in directories]
     unique_items = {path.name: (path, r) for receipts, _ in results for path, r in receipts.items()}
     return ReceiptFiles(dict(unique_items.values()), [text for _, failures in results for text in failures])
+
+
+def mark_trial_receipts(cluster_directory: Path, first_version: int) -> None:
+    directory = ClusterLayout(cluster_directory).administrator_config_path.with_name(RECEIPTS_DIRECTORY)
+    write_file_durably(directory / _TRIAL_FILE, first_version.to_bytes(8))
+
+
+def _remove_trial_receipts(archive: Archive, files: ReceiptFiles) -> ReceiptFiles:
+    """A trial has the server key of its original and higher versions, so its receipts would apply last."""
+    paths = sorted({path.with_name(_TRIAL_FILE) for path in files.receipts})
+    paths = [
+        path for path in paths if path.exists() and not archive.has_version(int.from_bytes(path.read_bytes()))
+    ]
+    failures = [
+        f"the receipts in {path.parent} are of a restore with --allow-running-original; "
+        f"delete {path} only if that cluster served the devices"
+        for path in paths
+    ]
+    receipts = {path: r for path, r in files.receipts.items() if path.with_name(_TRIAL_FILE) not in paths}
+    return ReceiptFiles(receipts, files.failures + failures)
 
 
 class _Replayer:
@@ -142,6 +167,7 @@ def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], 
 
 def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> Replay:
     """Append the receipts that follow `archive`, in their original order and with their original times."""
+    files = _remove_trial_receipts(archive, files)
     earlier_receipts, epochs = order_receipts(files.receipts.values(), archive.state)
     missed_changes = list(find_missed_changes(archive, earlier_receipts))
     # A revocation is permanent, so it also applies out of order.
@@ -162,9 +188,8 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
                 (receipt, text) for text in replayer.apply_receipt(receipt, unix_times.pop())
             ]
     replayer.append_unseen_exclusions(unix_time)
-    source_version = find_rollback_source(archive, receipts)
     return Replay(
-        archive.state.version if source_version is None else source_version,
+        find_rollback_source(archive, receipts),
         len(replayer.enrolled_names),
         replayer.revocation_count,
         files.failures

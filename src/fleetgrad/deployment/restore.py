@@ -10,7 +10,9 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
+from fleetgrad.coordinator.entries import Rollback
 from fleetgrad.coordinator.job import read_job, read_job_entry
+from fleetgrad.coordinator.pauses import create_planned_entry
 from fleetgrad.coordinator.rollback import RESTORE_REASON, create_restore
 from fleetgrad.coordinator.rollout import change_rollout, find_share
 from fleetgrad.deployment.backup import (
@@ -22,7 +24,12 @@ from fleetgrad.deployment.backup import (
 )
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.deployment.original_cluster import OriginalCluster
-from fleetgrad.deployment.receipt_replay import append_body, collect_receipts, replay_receipts
+from fleetgrad.deployment.receipt_replay import (
+    append_body,
+    collect_receipts,
+    mark_trial_receipts,
+    replay_receipts,
+)
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin.queries.log_queries import format_time
@@ -116,6 +123,11 @@ def restore_backup(
                 _check_clock(archive, now)
                 if replaces_server_key:
                     _check_environment_is_trusted(archive, trusted_environment_name)
+                if isinstance(planned_body := create_planned_entry(archive), Rollback):
+                    # The entry of the restore would count as the rollback that this plan lacks.
+                    default_version = planned_body.source_version
+                else:
+                    default_version = backup_version
                 replay = replay_receipts(archive, files, now)
                 if replay.failures and not skips_failed_receipts:
                     raise InputError(
@@ -125,10 +137,11 @@ def restore_backup(
                 append_body(
                     archive, change_rollout(archive.state.rollout, 0.0, {}, False, RESTORE_REASON), now
                 )
-                append_body(archive, create_restore(archive, now, replay.source_version), now)
+                source_version = default_version if replay.source_version is None else replay.source_version
+                append_body(archive, create_restore(archive, now, source_version), now)
                 report = RestoreReport(
                     backup_version,
-                    replay.source_version,
+                    source_version,
                     archive.state.version,
                     backup_time,
                     len(files.receipts),
@@ -138,4 +151,6 @@ def restore_backup(
                     replay.failures,
                 )
             create_cluster(cluster_directory, path, addresses, None if replaces_server_key else private_key)
+            if allows_running_original:
+                mark_trial_receipts(cluster_directory, report.version)
     return report
