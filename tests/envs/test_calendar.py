@@ -68,6 +68,8 @@ def test_event_covers_every_hour_that_it_overlaps(read_file):
     ("key", "text", "message"),
     [
         ("tariff_file", "start,price\n", "no rows"),
+        ("tariff_file", "16:00,$2\nstart,price\n19:00,1", "line 1: .* above the header"),
+        ("events_file", "2026-07-03 16:00,2026-07-03 18:00\nstart,end", "line 1: .* above the header"),
         ("tariff_file", "start,price\n2026-07-03,1\n2026-07-12,1\n", "line 2.*begins after"),
         ("tariff_file", "start,price\n2026-07-01,1\n2026-07-05,1\n", "line 3.*ends before last_day"),
         ("tariff_file", "start,price\n08:00,1\n8:00,2\n", "line 3.*line 2 has another price"),

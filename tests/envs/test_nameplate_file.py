@@ -37,9 +37,20 @@ def test_each_row_is_one_element_and_heating_is_optional(read_text):
         (HEADER + ROW.replace(";7;", ";;"), "line 2, cooling_capacity='': expected a finite number"),
         (f"{HEADER};backup_capacity{ROW};8", "needs a column heating_capacity"),
         (f"{HEADER};Heating capacity (Btu/h){ROW};24000", "rename the column heating_capacity_btu_h"),
+        (f"{ROW}\n{HEADER}{ROW}", "line 2: .* a data row above the header"),
+        (f"{HEADER};area_unit{ROW};ft2", "line 2, area_unit='ft2'"),
+        (f"{HEADER};Capacity UOM{ROW};kW{ROW};RT", "line 3, capacity_uom='RT'"),
+        (f"{HEADER};measure{ROW};sq. ft.", "line 2, measure="),
+        (f";{HEADER}\ntons;{ROW.strip()}", "without a header states the unit 'tons'"),
+        (f"Areas in square feet\n{HEADER}{ROW}", "the title states the unit 'square feet'"),
     ],
-    ids=range(6),
+    ids=range(12),
 )
 def test_invalid_file_names_the_cause(read_text, text, message):
     with pytest.raises(InputError, match=message):
         read_text(text)
+
+
+def test_expected_units_and_apartment_numbers_are_accepted(read_text):
+    text = f"Ft Collins and Boston, 2026\n{HEADER};area_unit;capacity_unit;unit{ROW};m2;kW;4B"
+    assert read_text(text).floor_area.tolist() == [150]

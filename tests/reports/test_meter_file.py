@@ -54,6 +54,7 @@ def format_day(template, header="meter,start,kwh"):
     ("text", "message"),
     [
         ("meter,start,kwh\n", "no rows below the header|cannot read the rows"),
+        ("a,2026-11-01 05:00,2\n" + format_day("z,{},1"), "line 1: .* above the header"),
         (format_day("a,{},1", "meter,timestamp,kwh"), "set `columns`"),
         (format_day("a,{},1", "meter,start,usage"), "no energy unit"),
         (format_day("a,{},1,10", "meter,start,kwh,multiplier"), "meaning of a row: multiplier"),

@@ -17,8 +17,12 @@ from fleetgrad.cli.admin_options import (
     parse_labels,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.config.tables import read_table
-from fleetgrad.deployment.enrolment import enrol_from_file, parse_public_key, rotate_device_key
+from fleetgrad.deployment.enrolment import (
+    enrol_from_file,
+    parse_public_key,
+    read_device_table,
+    rotate_device_key,
+)
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.api import MAX_PAGE_SIZE, SUSPECT_HISTORY_HOURS
 from fleetgrad.server.admin.documents import DeviceRecord
@@ -154,7 +158,7 @@ def _select_devices(
     if label:
         devices = {device.name: device for device in client.iterate_devices(parse_labels(label, client))}
     else:
-        names = read_table(file, ["name"]).columns["name"] if file else names or []
+        names = read_device_table(client, file).columns["name"] if file else names or []
         devices = client.find_devices(names)
         if unknown_names := set(names).difference(devices):
             raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was changed")

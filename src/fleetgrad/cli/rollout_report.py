@@ -62,6 +62,7 @@ def _print_report(report: "RolloutReport", as_json: bool) -> None:
 def _rename_devices(history: ArmHistory, path: Path) -> ArmHistory:
     """Return the history by meter ID. A device that the file lacks keeps its name."""
     table = read_table(path, ["name", "meter"])
+    table.refuse_rows_above_header(lambda row: row["name"] in history)
     for column in ("name", "meter"):
         last_indexes = {text: index for index, text in enumerate(table.columns[column])}
         for index, text in enumerate(table.columns[column]):

@@ -38,6 +38,7 @@ SIGNIFICANT_VALUE = re.compile(
     r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|\b(utc|gmt)\b|hour.ending"
     r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
 )
+_TIME_OR_NUMBER = re.compile(r"[^:\d]*\d")
 
 
 def _is_insignificant(name: str, texts: Iterable[str]) -> bool:
@@ -91,6 +92,13 @@ class Schema:
                 raise InputError(f"{path}: {self.format_key} leaves no column for the {group[0]}")
         return roles
 
+    def refuse_rows_above_header(self, table: Table, roles: Roles) -> None:
+        """A data row has a time or a number in a column of each required role."""
+        groups = [[roles[role] for role in group if role in roles] for group in self.required_roles]
+        table.refuse_rows_above_header(
+            lambda row: all(any(_TIME_OR_NUMBER.match(row[name]) for name in names) for names in groups)
+        )
+
     def list_unread_columns(self, names: Iterable[str], roles: Roles, file_format: FileFormat) -> list[str]:
         known = {*roles.values(), *map(normalize_name, (*file_format.ignored_columns, *file_format.select))}
         return [name for name in names if name and name not in known]
@@ -114,6 +122,7 @@ class Schema:
         for header, value in file_format.select.items():
             table = table.select_rows(find_value(path, header, table.columns[normalize_name(header)], value))
         roles = self.assign_roles(path, table.columns, file_format)
+        self.refuse_rows_above_header(table, roles)
         unread = self.list_unread_columns(table.columns, roles, file_format)
         self.refuse_significant_columns(path, {name: table.columns[name] for name in unread}, file_format)
         return table, roles

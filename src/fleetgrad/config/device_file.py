@@ -12,6 +12,11 @@ _COMMENT_PATTERN = re.compile(
     r"|^(end|eof|confidential|notes?|\W+)$|^(\d+|total|number of) (devices?|rows?|records?)\b",
     re.IGNORECASE,
 )
+_TITLE_WORD_PATTERN = re.compile(
+    r"(?<!\S)(devices|agents|controllers|thermostats|list|export|report|inventory|enroll?ment|title)(?!\S)",
+    re.IGNORECASE,
+)
+_KEY_PATTERN = re.compile(r"[\w+/=]{44,64}")
 _MAX_FOOTER_ROW_COUNT = 3
 
 
@@ -42,16 +47,29 @@ class DeviceRows:
         body_end = max(len(lines) - _MAX_FOOTER_ROW_COUNT - 1, 0)
         return lines[body_end] - lines[0] == body_end and lines[row_index] - lines[0] > row_index
 
-    def _is_unlike_other_rows(self, row_index: int) -> bool:
-        name = self._names[row_index]
-        has_only_name = not any(texts[row_index] for texts in self._other_columns)
+    def _count_differences(self, name: str, has_only_name: bool) -> int:
         signs = (
             _get_shape(name) != self._usual_shape,
             has_only_name and self._are_most_rows_filled,
             has_only_name and name.count(" ") >= 2,
-            self._is_in_footer(row_index),
         )
-        return sum(signs) >= 2
+        return sum(signs)
+
+    def _is_unlike_other_rows(self, row_index: int) -> bool:
+        has_only_name = not any(texts[row_index] for texts in self._other_columns)
+        return (
+            self._count_differences(self._names[row_index], has_only_name) + self._is_in_footer(row_index)
+            >= 2
+        )
+
+    def may_be_device(self, title_row: dict[str, str]) -> bool:
+        """Whether a line above the header has a public key, or is not evidently a title."""
+        name, texts = title_row["name"], list(filter(None, title_row.values()))
+        if _KEY_PATTERN.fullmatch(title_row.get("public_key", "")):
+            return True
+        if not name or name == "sep=" or _COMMENT_PATTERN.search(name) or texts[0].endswith(":"):
+            return False
+        return self._count_differences(name, len(texts) == 1) + bool(_TITLE_WORD_PATTERN.search(name)) < 2
 
     def find_problem(self, row_index: int) -> str:
         """Return why the row is not a device, or an empty string."""

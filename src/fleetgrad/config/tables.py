@@ -9,7 +9,7 @@ import io
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TypeVar
 
@@ -42,6 +42,17 @@ class Table:
     """The text above the header."""
     unnamed_texts: frozenset[str] = frozenset()
     """The cells of the columns without a header."""
+    title_rows: dict[int, dict[str, str]] = field(default_factory=dict)
+    """By line number, each non-empty line above the header, as the cells that it would have as a row."""
+
+    def refuse_rows_above_header(self, is_data_row: Callable[[dict[str, str]], bool]) -> None:
+        """Sorting a file moves its header below some rows, which must not be skipped as a title."""
+        for line_number, row in self.title_rows.items():
+            if is_data_row(row):
+                raise InputError(
+                    f"{self.path}, line {line_number}: {self.delimiter.join(row.values())[:80]!r} looks like "
+                    "a data row above the header; move the header to the first line, or delete the title"
+                )
 
     def create_error(self, row_index: int, column: str, problem: str) -> InputError:
         value = self.columns[column][row_index]
@@ -97,6 +108,15 @@ def split_rows(path: Path, lines: list[str], delimiter: str, first_line: int) ->
         raise InputError(f"{path}, line {line_number}: invalid quoting or field size ({error})") from error
 
 
+def _split_line(line: str, delimiter: str) -> list[str]:
+    return next(csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), [])
+
+
+def _split_title(lines: list[str], delimiter: str, names: list[str]) -> dict[int, dict[str, str]]:
+    rows = ([cell.strip() for cell in _split_line(line, delimiter)] + [""] * len(names) for line in lines)
+    return {number: dict(zip(names, row, strict=False)) for number, row in enumerate(rows, 1) if any(row)}
+
+
 def find_header(
     path: Path, lines: list[str], required_columns: Sequence[str], advice: str = ""
 ) -> tuple[Table, list[str], int]:
@@ -107,9 +127,7 @@ def find_header(
     closest: tuple[int, int, list[str]] = (0, 0, [])
     for line_number, line in enumerate(lines[:MAX_HEADER_LINE], 1):
         for delimiter in sorted(_DELIMITERS, key=line.count, reverse=True):
-            row = next(
-                csv.reader([line[: csv.field_size_limit()]], delimiter=delimiter, skipinitialspace=True), []
-            )
+            row = _split_line(line, delimiter)
             names = list(filter(None, map(normalize_name, row)))
             if len({cell.rstrip().endswith(":") for cell in row if cell.strip()}) > 1:
                 break  # a title such as `Name:,Device export`
@@ -118,8 +136,10 @@ def find_header(
                 for name in (name for name in names if names.count(name) > 1):
                     raise InputError(f"{path}, line {line_number}: column {name!r} appears more than once")
                 headers = {normalize_name(cell): cell.strip() for cell in row}
-                table = Table(path, delimiter, {}, [], headers, "".join(lines[: line_number - 1]))
-                return table, list(map(normalize_name, row)), line_number
+                title_lines, names = lines[: line_number - 1], list(map(normalize_name, row))
+                title_rows = _split_title(title_lines, delimiter, names)
+                table = Table(path, delimiter, {}, [], headers, "".join(title_lines), title_rows=title_rows)
+                return table, names, line_number
             closest = max(closest, (match_count, len(names), names), key=lambda candidate: candidate[:2])
     raise InputError(
         f"{path}: the first {MAX_HEADER_LINE} lines have no header with the columns "

@@ -92,6 +92,15 @@ def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
     return rows
 
 
+def read_device_table(client: AdminClient, path: Path) -> Table:
+    """Read a file with a `name` column, and refuse it if an enrolled name is above its header."""
+    table = read_table(path, ["name"])
+    if title_names := [row["name"] for row in table.title_rows.values() if row["name"]]:
+        records = client.find_devices(title_names)
+        table.refuse_rows_above_header(lambda row: row["name"] in records)
+    return table
+
+
 def enrol_from_file(
     client: AdminClient,
     path: Path,
@@ -103,12 +112,13 @@ def enrol_from_file(
     has_new_devices: bool = False,
 ) -> EnrolmentReport:
     """Check the whole file, then write any provisioning files, and only then commit."""
-    table = read_table(path, ["name"])
+    table = read_device_table(client, path)
     rows, label_columns = _read_rows(table), _get_label_columns(table)
     read_index = client.get_read_index()
     records = client.find_devices(sorted(rows, key=compute_agent_id))  # reads the index sequentially
     changes, keyless_devices, updated_count = [], [], 0
     device_rows = DeviceRows(table)
+    table.refuse_rows_above_header(device_rows.may_be_device)
     for name, (row_index, device) in rows.items():
         record = records.get(name)
         if record is not None:

@@ -1,5 +1,6 @@
 """Reading an operator's CSV file of nameplates, which has one row per building."""
 
+import re
 from dataclasses import MISSING, fields
 from pathlib import Path
 
@@ -25,6 +26,33 @@ _RANGES = {
     "lockout_temperature": (-100, 15, "°C"),
 }
 """(lowest, highest, unit). A house's values in °F, Btu/h, W/K or kJ/K lie outside them."""
+_OTHER_UNIT = re.compile(
+    r"(?<![a-z])(ft\^?[2²]|sq(uare)?[. _-]*f(ee|oo)?t\.?|(ton(ne)?s?|(k|mm?)?btu"
+    r"|therms?|kcal|[km]j|m?wh|w/k|watts?)"
+    r"( ?(/|per)? ?(h|hr|hour|k))?|mbh|(°|deg(rees)?) ?f|fahrenheit|cents|pence)(?![a-z])",
+    re.IGNORECASE,
+)
+_UNIT_COLUMN = re.compile(
+    r"(.*_)?(units?|uom)(_of_\w+|_system)?|units?_(.*_)?(area|capacity|temperature|price)"
+)
+_EXPECTED_UNIT_OR_ID = re.compile(r"|°?c|celsius|m²|sq ?m|kwh?(/k)?|k|si|metric|.*[0-9].*", re.IGNORECASE)
+"""A column named `unit` may also number apartments or devices."""
+
+
+def _refuse_other_units(table: Table) -> None:
+    """Values in ft² or tons lie within `_RANGES`, so only the file's statement of the unit reveals them."""
+    problem = "nameplates are read in m², kW and °C; convert the values, and delete the other unit"
+    if match := _OTHER_UNIT.search(table.title):
+        raise InputError(f"{table.path}: the title states the unit {match[0]!r}, but {problem}")
+    for text in filter(_OTHER_UNIT.fullmatch, sorted(map(str.strip, table.unnamed_texts))):
+        raise InputError(f"{table.path}: a column without a header states the unit {text!r}, but {problem}")
+    for column in (column for column in table.columns if column not in _RANGES):
+        texts = table.columns[column]
+        others = [
+            text for text in texts if _OTHER_UNIT.fullmatch(text) or not _EXPECTED_UNIT_OR_ID.fullmatch(text)
+        ]
+        if others and (_UNIT_COLUMN.fullmatch(column) or all(map(_OTHER_UNIT.fullmatch, others))):
+            raise table.create_error(texts.index(others[0]), column, problem)
 
 
 def _parse_field(table: Table, name: str) -> FloatArray:
@@ -39,7 +67,10 @@ def read_nameplates(path: Path) -> Nameplate:
 
     The heating fields are both None without a `heating_capacity` column. `backup_capacity` defaults to 0.
     """
-    table = read_table(path, [field.name for field in fields(Nameplate) if field.default is MISSING])
+    required_names = [field.name for field in fields(Nameplate) if field.default is MISSING]
+    table = read_table(path, required_names)
+    table.refuse_rows_above_header(lambda row: all(re.match(r"\W*\d", row[name]) for name in required_names))
+    _refuse_other_units(table)
     if not table.line_numbers:
         raise InputError(f"{path}: no rows below the header")
     for column in table.columns.keys() - _RANGES.keys():

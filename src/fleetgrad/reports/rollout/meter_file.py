@@ -80,6 +80,7 @@ class _MeterFile:
         self.format = complete_format(user_format, lines)
         self._header, names, line_count = find_header(path, lines, *METER_SCHEMA.describe_header(self.format))
         self.roles = METER_SCHEMA.assign_roles(path, names, self.format)
+        METER_SCHEMA.refuse_rows_above_header(self._header, self.roles)
         unread = METER_SCHEMA.list_unread_columns(names, self.roles, self.format)
         rows = pl.scan_csv(
             path.absolute(),
