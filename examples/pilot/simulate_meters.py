@@ -53,7 +53,9 @@ def iterate_readings(client, task, dates, rollout_time):
     parameters = load_basis(client.read_job().inputs, spec).reconstruct(coefficients)
     controllers, names = create_controllers(task, spec, parameters), list(devices)
     for may_act in (False, True):
-        members = np.flatnonzero([device.changes[-1].may_act == may_act for device in devices.values()])
+        members = np.flatnonzero(
+            [device.list_history()[-1].may_act == may_act for device in devices.values()]
+        )
         transitions = []
         for day_index, date in enumerate(dates):
             day_indexes = np.full(len(members), day_index)

@@ -102,7 +102,7 @@ def _read_rollout(directory: Path) -> CommittedRollout:
         )
     calendar = job.inputs and job.inputs.calendar
     return CommittedRollout(
-        {name: arms.changes for name, arms in devices.items()},
+        {name: arms.list_history() for name, arms in devices.items()},
         job.config.environment.calendar,
         Calendar.from_arrays(safetensors.numpy.load(calendar)) if calendar else None,
     )

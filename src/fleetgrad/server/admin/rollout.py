@@ -21,9 +21,14 @@ class ArmChange(NamedTuple):
 class DeviceArms(NamedTuple):
     labels: dict[str, str]
     changes: list[ArmChange]
-    """Oldest first. The first is at the device's enrolment. A revocation is the last, with fraction 0."""
+    """Oldest first. The first is at the device's enrolment."""
     revocation_unix_time: float | None = None
     """A revoked device gets no reply, so later changes do not apply to it."""
+
+    def list_history(self) -> list[ArmChange]:
+        """Return `changes`, followed by any revocation as a change to fraction 0."""
+        unix_time = self.revocation_unix_time
+        return self.changes if unix_time is None else [*self.changes, ArmChange(unix_time, False, 0.0)]
 
 
 def _record_arm(name: str, device: DeviceArms, rollout: Rollout | None, unix_time: float) -> None:
@@ -53,7 +58,5 @@ def read_device_arms(client: AdminClient) -> dict[str, DeviceArms]:
             case Revocation(agent_indexes=agent_indexes):
                 names = list(devices)  # agent indexes count from 1, in order of enrolment
                 for name in (names[agent_index - 1] for agent_index in agent_indexes):
-                    if devices[name].revocation_unix_time is None:
-                        devices[name].changes.append(ArmChange(entry.unix_time, False, 0.0))
-                        devices[name] = devices[name]._replace(revocation_unix_time=entry.unix_time)
+                    devices[name] = devices[name]._replace(revocation_unix_time=entry.unix_time)
     return devices
