@@ -21,6 +21,7 @@ from fleetgrad.protocol.messages import DeviceSettings, OutcomeCode
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.service import AdminService
+from fleetgrad.server.archiver.verification import verify_archive
 from tests.coordinator.harness import Coordinator
 from tests.coordinator.job_harness import TANK_JOB, Tank, create_file_job, read_constant, write_tariff
 from tests.coordinator.test_job import create_archive, list_audit, load_committed_job, update_job
@@ -200,3 +201,16 @@ def test_export_states_the_job_of_its_version(tmp_path, monkeypatch):
     update_job(cluster.archive, job)
     actual = [policy._fetch_policy(cluster.operators[0], version).spec.action_std for version in range(3)]
     assert actual == [cluster.archive.state.spec.action_std, 0.4, cluster.archive.state.spec.action_std]
+
+
+def test_nan_exploration_is_refused_and_a_stored_one_is_no_damage(tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    job = read_job(cluster.archive)
+    with pytest.raises(InputError, match=r"inputs\.action_std"):
+        cluster.answer_request(
+            create_request(cluster.archive, job.config, replace(job.inputs, action_std=math.nan))
+        )
+    cluster.append_body(
+        JobUpdate(b"{}", [], b"", b"", DeviceSettings(math.nan, ()), True, None, [], "", False)
+    )
+    verify_archive(cluster.create_backup() / "archive.sqlite")

@@ -1,12 +1,16 @@
 """A stop is final, a refused file commits nothing, and no accepted commands lock the rollout."""
 
+import asyncio
+import itertools
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from fleetgrad.coordinator.rollout import MAX_LABEL_SHARE_COUNT, change_rollout, find_share
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.service import AdminService
 from tests.server import operator_harness
 from tests.server.operator_harness import ArchiveCluster
 
@@ -103,3 +107,15 @@ def test_label_shares_are_not_rewritten_by_a_replica_of_release_0_5(cluster, mon
     cluster.run_command("rollout", "set", "0", "--label", "site=south")
     with pytest.raises(InputError, match=r"runs release 0\.5\.0"):
         cluster.run_command("rollout", "set", "0.5", "--label", "site=south")
+
+
+def test_overdue_round_regains_priority_over_every_write_but_a_stop(monkeypatch):
+    service, write_id = AdminService.__new__(AdminService), api.WriteId(bytes(16), 1)
+    service._follower = SimpleNamespace(
+        state=SimpleNamespace(round_index=0), clock=SimpleNamespace(close_time=0)
+    )
+    for reason, expected_time in (("", 10), ("stop", 7)):
+        clock = itertools.count(6)
+        monkeypatch.setattr("fleetgrad.server.admin.service.time", SimpleNamespace(monotonic=clock.__next__))
+        asyncio.run(service._wait_for_due_round(api.SetPause(write_id, reason)))
+        assert next(clock) == expected_time

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 
 import msgspec
@@ -11,6 +12,7 @@ from aiohttp import web
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.changes.conflicts import is_stop
 from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.changes.release_record import ReleaseRecord
 from fleetgrad.server.admin.changes.writes import plan_write
@@ -116,12 +118,14 @@ class AdminService:
             derive_public_key(key), key if includes_private_key else b"", derive_metrics_token(key)
         )
 
-    async def _wait_for_due_round(self) -> None:
+    async def _wait_for_due_round(self, request: api.WriteRequest) -> None:
+        """The priority recurs, so that a stream of writes cannot starve a late round. A stop waits once."""
         round_index = self._follower.state.round_index
-        while (
-            self._follower.state.round_index == round_index
-            and 0 <= time.monotonic() - self._follower.clock.close_time < ROUND_PRIORITY_SECONDS
-        ):
+        period_seconds = math.inf if is_stop(request) else 2 * ROUND_PRIORITY_SECONDS
+        while self._follower.state.round_index == round_index:
+            overdue_seconds = time.monotonic() - self._follower.clock.close_time
+            if overdue_seconds < 0 or overdue_seconds % period_seconds >= ROUND_PRIORITY_SECONDS:
+                return
             await asyncio.sleep(POLL_SECONDS)
 
     async def commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
@@ -131,7 +135,7 @@ class AdminService:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
                 while True:
-                    await self._wait_for_due_round()
+                    await self._wait_for_due_round(request)
                     plan = await self._reader.run_query(plan_write, request, plan, self._key_history)
                     if plan.entry is None:
                         return plan.result

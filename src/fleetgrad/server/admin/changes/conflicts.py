@@ -25,6 +25,14 @@ from fleetgrad.server.admin.queries.log_queries import describe_entry
 from fleetgrad.storage.archive import Archive
 
 
+def is_stop(request: api.WriteRequest) -> bool:
+    match request:
+        case api.SetRollout(fraction=0) | api.SetQuarantine(is_release=False) | api.RevokeDevices():
+            return True
+        case _:
+            return isinstance(request, api.SetPause) and bool(request.reason)
+
+
 def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollout: Rollout) -> bool:
     """Return whether new labels give a positive share to an enrolled device whose share is 0."""
     agent_ids = (
@@ -37,7 +45,7 @@ def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollou
 def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, unseen_body: EntryBody) -> bool:
     match body, unseen_body:
         case Rollout(), Rollout():
-            return isinstance(request, api.SetRollout) and request.fraction > 0
+            return not is_stop(request)
         case Enrolment() as enrolment, Rollout() as rollout:
             return _is_stopped_device_relabelled(archive, enrolment, rollout)
         case OperatorPause(reason=""), OperatorPause(reason=reason):

@@ -10,6 +10,7 @@ import msgspec
 from fleetgrad import __version__
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.conflicts import is_stop
 from fleetgrad.server.admin.changes.releases import MIN_RELEASES, check_releases
 from fleetgrad.server.admin.documents import ClusterStatus
 from fleetgrad.server.files import write_file_durably
@@ -47,9 +48,8 @@ class ReleaseRecord:
         if type(request) not in MIN_RELEASES:
             return
         check_releases(type(request), await self._collect_releases())
-        match request:
-            case api.SetRollout(fraction=0) | api.SetQuarantine(is_release=False) | api.CheckEnrolment():
-                return
+        if is_stop(request) or isinstance(request, api.CheckEnrolment):
+            return
         check_releases(type(request), self._releases)
         for name, release in self._releases.items():
             if not release and MIN_RELEASES[type(request)] == __version__:
