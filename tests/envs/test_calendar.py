@@ -6,7 +6,7 @@ import pytest
 from safetensors.numpy import load, save
 
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig, FileFormat
-from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
+from fleetgrad.envs.buildings.calendar import Calendar, compute_hour_starts, read_calendar, resample_calendar
 from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 
@@ -128,6 +128,11 @@ def format_hourly_rows(header, template, rows=HOURLY_ROWS):
     [
         ("Start Time,Price ($/kWh)\n00:00,0.1\n16:00,0.4\n19:00,0.1\n24:00,0.1", {}),
         ("Prices in EUR/MWh\nstart,price\n16:00,400\n19:00,100", {}),
+        ("start,price,currency\n16:00,40,GBp\n19:00,0.1,GBP", {}),
+        ("Unit:,MWh\nstart,price\n16:00,400\n19:00,100", {}),
+        ("Prices in cents per MWh\nstart,price\n16:00,40000\n19:00,10000", {}),
+        (format_hourly_rows("end,price", "{h}:59,{kwh}", HOURLY_ROWS[:24]), {}),
+        ("HourUTC,price\n22:00,0.4\n01:00,0.1", {"tariff_format": FileFormat({"start": "HourUTC"})}),
         ("start,price (¢)\n16:00,40\n19:00,10", {}),
         ("start,price,unit\n16:00,400,EUR/MWh\n19:00,10,ct/kWh", {}),
         ("start,price,note,zone\n16:00,400,peak,DE\n19:00,100,,DE", {"price_unit": "USD per MWh"}),
@@ -288,3 +293,74 @@ def test_weather_time_zone_is_the_ninth_field(read_file, city, elevation):
     )
     with pytest.raises(InputError, match="time zone in field 9"):
         read_file("weather_file", "\n".join(["LOCATION,A,-,-,-,725650,50,8,,9", *WEATHER_LINES[1:]]))
+
+
+LOCAL_EVENT, UTC_EVENT = "2026-07-03 16:00,2026-07-03 17:00", "2026-07-03 22:00,2026-07-03 23:00"
+
+
+@pytest.mark.parametrize(
+    ("text", "time_zone"),
+    [
+        ("start,end\n20260703220000Z,20260703230000Z", ""),
+        ("start,end\n202607031600,2026070317", ""),
+        ("start,end\n2026-07-03 4:00 p.m.,2026-07-03 5 P.M.", ""),
+        ("date,start,end\n2026-07-03,4 p.m.,5:00p.m", ""),
+        ("start,end\n2026-07-03T16:00-06:00,2026-07-03 17:00", ""),
+        (f"Start (UTC),End\n{UTC_EVENT}", "UTC"),
+        (f"Start (UTC),End (UTC)\n{UTC_EVENT}", "America/Chicago"),
+        (f"Start (MT),End\n{LOCAL_EVENT}", ""),
+        *(
+            (f"{title}\nstart,end\n{LOCAL_EVENT}", "")
+            for title in ("Mountain Time", "Times in UTC-06:00", "America/Boise", "Address,1 EST RD CT")
+        ),
+    ],
+)
+def test_event_spellings_give_the_same_hour(read_file, text, time_zone):
+    events = read_file("events_file", text, events_format=FileFormat(time_zone=time_zone)).events
+    assert np.argwhere(events.is_active).tolist() == [[16, 1]]
+
+
+@pytest.mark.parametrize("zone", ["PDT", "PT", "America/Los_Angeles", "US/Pacific", "Pacific Time", "UTC-7"])
+@pytest.mark.parametrize(
+    ("template", "message"),
+    [
+        ("Times in {zone}\nstart,end\n{event}", "names the zone"),
+        ("start,end,Zone\n{event},{zone}", "meaning of a row: zone"),
+        (",start,end\n{zone},{event}", "has no header"),
+    ],
+)
+def test_other_time_zone_is_refused_wherever_it_is_stated(read_file, template, message, zone):
+    with pytest.raises(InputError, match=message):
+        read_file("events_file", template.format(zone=zone, event=LOCAL_EVENT))
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (f"Start (UTC),End\n{UTC_EVENT}", "end would be read in MDT"),
+        ("start,end\n2026-07-03 22:00 UTC,2026-07-03 23:00", "line 2, end=.*UTC offset"),
+        ("start,end\n2026-07-03 10:00,2026-07-03 23:00 UTC", "line 2, start=.*UTC offset"),
+        ("date,start,end\n2026-07-03T00:00Z,22:00,23:00", "line 2, start=.*UTC offset"),
+        ("start,end\n2026-07-03+02:00,2026-07-04+02:00", "a UTC offset without a time"),
+        ("date,start,end\n2026-07-03,4:00,7:00 PM", "line 2, start='4:00': add AM or PM"),
+    ],
+)
+def test_zone_or_meridiem_of_only_one_time_is_refused(read_file, text, message):
+    with pytest.raises(InputError, match=message):
+        read_file("events_file", text)
+
+
+@pytest.mark.parametrize(
+    ("key", "text"),
+    [
+        ("tariff_file", "start,price\n00:00,0\n23:00,1"),
+        ("tariff_file", "start,end,price\n2026-10-01,2026-11-01 23:00,0\n2026-11-01 23:00,2026-12-01,1"),
+        ("events_file", "start,end\n2026-11-01 23:00,2026-11-02 00:00"),
+    ],
+)
+def test_last_day_includes_its_25th_hour(read_file, key, text):
+    days = {"first_day": date(2026, 10, 28), "last_day": date(2026, 11, 1)}
+    config = CalendarConfig(**DAYS | days)
+    starts = compute_hour_starts(config).max() + np.array([0, 3600])
+    prices, events = resample_calendar(config, read_file(key, text, **days), starts, 3600)
+    assert (prices if key == "tariff_file" else events).tolist() == [0, 1]

@@ -27,6 +27,7 @@ def read_text(tmp_path):
             "Meter ID;Date;Start Time;End Time;Usage;Units\r\n b ;14.07.2026;16:15;16:29;2000;Wh\r\n",
             {},
         ),
+        ("name,end,kwh\na,2026-07-14 16:14,0.5\nb,2026-07-14 16:29:59,2", {}),
         ("name,Interval End (UTC),Demand (kW)\na,2026-07-14 22:15,2\nb,2026-07-14 22:30,8", {}),
         (
             "SP,Read,Qty,Channel\na,7/14/2026 4:00 PM,500,E1\nb,7/14/2026 4:15 PM,2000,E1\nb,none,x,B1",
@@ -37,7 +38,7 @@ def read_text(tmp_path):
             },
         ),
     ],
-    ids=range(4),
+    ids=range(5),
 )
 def test_meter_exports_give_the_same_readings(read_text, text, settings):
     readings = read_text(text, **settings)
@@ -55,6 +56,19 @@ def format_day(template, header="meter,start,kwh"):
     [
         ("meter,start,kwh\n", "no rows below the header|cannot read the rows"),
         ("a,2026-11-01 05:00,2\n" + format_day("z,{},1"), "line 1: .* above the header"),
+        *(
+            (format_day("a,{},1") + "\n" + format_day("b,{},1", header), f"line 26: the {kind}.* differs")
+            for header, kind in (
+                ("meter,start (UTC),kwh", "header"),
+                ("meter,end,kwh", "header"),
+                ("Times in UTC\nmeter,start,kwh", "title"),
+                ("Unit,Wh\nmeter,start,kwh", "title"),
+            )
+        ),
+        (format_day("a,{},1,UTC", "meter,start,kwh,"), "'UTC' has no header"),
+        (format_day("a,Wh,{},1", "meter,,start,kwh"), "'Wh' has no header"),
+        (format_day("a,{},1,PDT", "meter,start,kwh,zone"), "meaning of a row: zone"),
+        ("meter,date,end,kwh\na,2026-07-14,00:00,1\na,2026-07-14,23:00,1\na,2026-07-14,22:00,1", "as 24:00"),
         (format_day("a,{},1", "meter,timestamp,kwh"), "set `columns`"),
         (format_day("a,{},1", "meter,start,usage"), "no energy unit"),
         (format_day("a,{},1,10", "meter,start,kwh,multiplier"), "meaning of a row: multiplier"),
@@ -89,6 +103,14 @@ UTILITY_EXPORTS = {
     + "Electric usage,7/2/26,16:00,16:29,0.75,0.25,$0.10\n"
     + GREEN_BUTTON_TITLE.format("02")
     + "Electric usage,7/2/26,16:30,16:59,2.00,,$0.40,* This data was estimated\n",
+    "green_button_net_billing": "Account Number,01\nTYPE,DATE,START TIME,END TIME,IMPORT (kWh),EXPORT (kWh),"
+    "TOTAL IMPORT COST,TOTAL EXPORT CREDIT (=A+B+C)\nElectric usage,7/2/26,16:00,16:29,0.75,0.25,$1,$2\n"
+    "Account Number,02\nElectric usage,7/2/26,16:30,16:59,2,0,$3,$0\n",
+    "green_button_durations": "".join(
+        f"Account Number,{account}\nMeter Number,7{account}\nReading Start,7/2/2026 00:00\nUOM,kWh\n"
+        f"Meter Number,Date,Start Time,Duration,Consumption,Generation,Net\n7{account},7/2/2026,{cells}\n"
+        for account, cells in (("01", "4:00 PM,30,0.75,0.25,0.5"), ("02", "4:30 PM,30,2,,2"))
+    ),
     "smart_meter_texas": "ESIID,USAGE_DATE,REVISION_DATE,USAGE_START_TIME,USAGE_END_TIME,USAGE_KWH,"
     "ESTIMATED_ACTUAL,CONSUMPTION_SURPLUSGENERATION\n"
     "'01,07/02/2026,07/03/2026 08:10:00, 16:00, 16:30,0.750,A,Consumption\n"
@@ -160,11 +182,13 @@ def test_whole_column_decides_the_decimal_mark(read_text, texts, expected):
         ([-1000] * 3, False),
         ([1] * 24, False),
         ([-1000, -700], True),
-        ([0] * 12, True),
+        ([0] * 12, False),
+        ([0] * 4, True),
+        ([0, 0, 0, 1400], False),
         ([40_000], True),
         ([200_000, 300_000] * 30, True),
     ],
-    ids=range(11),
+    ids=range(13),
 )
 def test_implausible_readings_become_missing(read_text, replaced_wh, is_plausible):
     readings = read_text(format_series([300, 400] * 10 + replaced_wh + [300]))
@@ -266,3 +290,38 @@ def test_few_longer_intervals_count_as_missing(read_text, column):
     readings = read_text(format_intervals(column, a=[15] * 40 + [60] * 3 + [15] * 40))
     assert np.nanmax(readings.energy_kwh) == 0.25
     assert readings.implausible_kwh[0].tolist().count(1) == 3
+
+
+def test_select_does_not_hide_a_different_header(read_text):
+    tables = (format_day(f"{name},{{}},1,E1", f"meter,{name},kwh,channel") for name in ("start", "end"))
+    with pytest.raises(InputError, match="line 26: the header differs"):
+        read_text("\n".join(tables), select={"channel": "E1"})
+
+
+@pytest.mark.parametrize("missing_text", ["", "0", "-1000"])
+@pytest.mark.parametrize("gap_count", [2, 8, 30])
+def test_reading_that_holds_the_energy_of_a_gap_becomes_missing(read_text, missing_text, gap_count):
+    usual_wh = [300, 400] * 12
+    readings = read_text(
+        format_series([*usual_wh, *[missing_text] * gap_count, 350 * (gap_count + 1), *usual_wh])
+    )
+    assert np.flatnonzero(readings.energy_kwh[0] >= 0).size == 2 * len(usual_wh)
+    assert np.nanmean(readings.energy_kwh) == pytest.approx(0.35)
+
+
+@pytest.mark.parametrize(
+    "values_wh",
+    [
+        ([300, 400] * 8 + [0] * 8) * 5,
+        [300, 400] * 20 + [100, 5] + [0] * 6 + [10, 200] + [300, 400] * 5,
+        [300, 400] * 20 + [""] * 5 + [400, 300] * 5,
+    ],
+    ids=["daily solar", "one sunny day", "gap"],
+)
+def test_true_zeros_and_an_ordinary_reading_after_a_gap_are_kept(read_text, values_wh):
+    assert read_text(format_series(values_wh)).implausible_kwh == {}
+
+
+def test_unreadable_first_header_does_not_drop_its_table(read_text):
+    with pytest.raises(InputError, match=r"line 7: .* above the header"):
+        read_text(UTILITY_EXPORTS["green_button"].replace("START TIME,END TIME", "A,B", 1))

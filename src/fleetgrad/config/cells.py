@@ -22,7 +22,11 @@ _NUMBER_PATTERNS = {".": _compile_number_pattern(".", ","), ",": _compile_number
 _CURRENCY_PATTERN = re.compile("[$£¥€₹₩]")  # not ¢, which changes the unit
 _NUMERIC_DATE_PATTERN = re.compile(r"(?<![\d:./-])(\d{1,2})([./-])(\d{1,2})\2\d{2,4}(?!\d)")
 _DATE_AND_TIME_PATTERN = re.compile(r"(\w+[-./ ]\w+[-./, ]+\d+) +(\d\d?:\d\d.*)")
-TIME_OF_DAY_PATTERN = re.compile(r"\d{1,2}(?::\d\d){1,2}\s*(?:[AP]M)?|\d{1,2}\s*[AP]M", re.IGNORECASE)
+_MERIDIEM = r"(?<![A-Z])([AP])\.? ?M\b\.?"
+MERIDIEM_PATTERN = re.compile(_MERIDIEM, re.IGNORECASE)
+TIME_OF_DAY_PATTERN = re.compile(
+    rf"\d{{1,2}}(?::\d\d){{1,2}}\s*(?:{_MERIDIEM})?|\d{{1,2}}\s*{_MERIDIEM}", re.IGNORECASE
+)
 _FRACTIONAL_TIME_PATTERN = re.compile(r"\d[ T]\d\d(?::\d\d)?[.,]\d+(?:Z|[+-][\d:]+)?$")
 _RANGE_PATTERN = re.compile(
     r"(?<![\dT:])(\d\d?:\d\d(:[\d.]+)?\s*(?:[AP]M)?|\d\d?\s*[AP]M|(?<=\d )\d\d?)\s*[-\u2013]\s*"
@@ -96,6 +100,10 @@ def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
         raise ValueError("a plain number; format the column as a date and time")
     if _FRACTIONAL_TIME_PATTERN.search(text):  # `fromisoformat` would read 16.30 as 16:00:00.3
         raise ValueError("separate hours, minutes and seconds with colons")
+    # `fromisoformat` takes any character after the date for the separator, also a digit or an offset's sign.
+    text = re.sub(r"^(\d{4}-?\d\d-?\d\d)(?=\d)", r"\1T", text)
+    if re.fullmatch(r"\d{4}-\d\d-\d\d(\+\d\d|-0\d|-1[012])(:?\d\d)?", text):
+        raise ValueError("a UTC offset without a time; write T or a space before a time")
     try:
         value = datetime.fromisoformat(text)
     except ValueError:
@@ -134,6 +142,7 @@ def _refuse_ranges(texts: list[str], values: list[datetime], time_zone: tzinfo) 
 
 def parse_datetimes(texts: list[str], time_zone: tzinfo, is_day_first: bool | None) -> list[datetime]:
     """Return the times as written: those without a UTC offset are naive."""
+    texts = [MERIDIEM_PATTERN.sub(r"\1M", text) for text in texts]
     is_day_first = _infer_day_first(texts, is_day_first)
     values = []
     for index, text in enumerate(texts):

@@ -12,13 +12,13 @@ from pathlib import Path
 
 from fleetgrad.config.environment import FileFormat
 from fleetgrad.config.tables import Table, normalize_name, read_table
+from fleetgrad.config.zones import EXPLICIT_ZONE, REGION, ZONE_WORD
 from fleetgrad.errors import InputError
 
 Columns = Mapping[str, list[str]]
 Roles = dict[str, str]
 """The normalized column name for each role that the file has."""
 
-ZONE_WORD = r"(?:utc|gmt|(?:a[kecw]|nz|[aecmphbijk])[sdp]t|[cew]es?t|[ecmp]t|mes?z)"
 TIME_SUFFIX = rf"(_at|_on|_?date_?time|_?time|_timestamp)?(_local|_{ZONE_WORD})*"
 TIME_PATTERNS = {
     "start": rf"((interval|period|event)_?)?(starts?|begin|(valid_)?from){TIME_SUFFIX}",
@@ -35,9 +35,11 @@ _SIGNIFICANT_NAME = re.compile(
     r"|offset|duration|status|cancel|announc|noti[fc]|multipl|scale|factor|direction|channel"
 )
 SIGNIFICANT_VALUE = re.compile(
-    r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|\b(utc|gmt)\b|hour.ending"
+    r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|hour.ending"
+    rf"|{EXPLICIT_ZONE}|^\s*(wh|[km]w|watts?|pence|[ep]t|[+-]\d\d:\d\d)\s*$"
     r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
 )
+_SHORT_ZONE = re.compile(rf"(?i)[ecmp][sd]?t|z|{REGION}|[+-][\d:.]+")
 _TIME_OR_NUMBER = re.compile(r"[^:\d]*\d")
 
 
@@ -47,6 +49,8 @@ def _is_insignificant(name: str, texts: Iterable[str]) -> bool:
     if not any(values):
         return True
     if _SIGNIFICANT_NAME.search(name) or any(map(SIGNIFICANT_VALUE.search, values)):
+        return False
+    if "zone" in name and any(map(_SHORT_ZONE.fullmatch, values)):
         return False
     return len(values) == 1 or _DESCRIPTIVE_NAME.fullmatch(name) is not None
 
@@ -115,10 +119,7 @@ class Schema:
     def read_rows(self, path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
         """Return the selected rows of a file, and its columns' roles."""
         table = read_table(path, *self.describe_header(file_format))
-        for text in filter(SIGNIFICANT_VALUE.search, sorted(table.unnamed_texts)):
-            raise InputError(
-                f"{path}: the column with the value {text!r} has no header; name it or delete it"
-            )
+        refuse_unnamed_columns(path, table.unnamed_texts)
         for header, value in file_format.select.items():
             table = table.select_rows(find_value(path, header, table.columns[normalize_name(header)], value))
         roles = self.assign_roles(path, table.columns, file_format)
@@ -126,6 +127,12 @@ class Schema:
         unread = self.list_unread_columns(table.columns, roles, file_format)
         self.refuse_significant_columns(path, {name: table.columns[name] for name in unread}, file_format)
         return table, roles
+
+
+def refuse_unnamed_columns(path: Path, texts: Iterable[str]) -> None:
+    """Refuse the cells of the columns without a header, if one names a time, a unit or a status."""
+    for text in filter(SIGNIFICANT_VALUE.search, sorted(texts)):
+        raise InputError(f"{path}: the column with the value {text!r} has no header; name it or delete it")
 
 
 def find_value(path: Path, header: str, texts: list[str], value: str) -> list[int]:

@@ -11,15 +11,17 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.config import cells
-from fleetgrad.config.columns import ZONE_WORD, Roles
+from fleetgrad.config.columns import TIME_PATTERNS, Roles
 from fleetgrad.config.environment import FileFormat
 from fleetgrad.config.tables import Table, Value
+from fleetgrad.config.zones import find_header_zones, find_title_zones, is_in_zone
 from fleetgrad.errors import InputError
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 24 * HOUR_SECONDS
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _DATED_TIME = r"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?"
+_TWELVE_HOUR_TIME = re.compile(r"(^|[ T])(0?[1-9]|1[012])(:\d\d){1,2}$")
 _UNAMBIGUOUS_RANGES = [
     re.compile(rf"({side})\s*[-\u2013]\s*({side})") for side in (_DATED_TIME, r"\d\d?:\d\d")
 ]
@@ -97,20 +99,47 @@ class TimeColumns:
         return any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts[role]))
 
     def get_time_zone(self, column: str, values: list[datetime]) -> tzinfo:
-        """Return the zone of a column's naive `values`. A zone in its header is applied, or must match."""
-        words = {word for word in column.split("_") if re.fullmatch(ZONE_WORD, word)}
+        """Return the zone of a column's naive `values`. UTC in its header is applied.
+
+        Any other zone must match: that of its header, or else of the title and the other time columns.
+        """
+        headers = self._table.headers
+        zones = find_header_zones(headers[column])
+        if re.search(r"(utc|gmt)(?!_?\d)(_|$)", column) and all(is_in_zone(_EPOCH, zone) for zone in zones):
+            return UTC
         if self._format.time_zone:
             return self._time_zone
-        if re.search(r"(utc|gmt)(?!_?\d)(_|$)", column):
-            return UTC
-        words = words or set(re.findall(r"\b(utc|gmt)\b", self._table.title.lower()))
-        for value in values if words else ():
-            if value.tzinfo is None and str(self._time_zone.tzname(value)).lower() not in words:
+        if not zones:
+            names = [name for role, name in self._roles.items() if role in TIME_PATTERNS]
+            other_zones = [find_header_zones(headers[name]) for name in names if "local" not in column]
+            zones = find_title_zones(self._table.title).union(*other_zones)
+        for value in (value for value in values if zones and value.tzinfo is None):
+            if not any(is_in_zone(value.replace(tzinfo=self._time_zone), zone) for zone in zones):
                 raise InputError(
-                    f"{self._table.path}: the title or header names the zone {'/'.join(sorted(words))}, "
-                    f"not {self._time_zone.tzname(value)}; set `time_zone` in the file's format"
+                    f"{self._table.path}: the title or header names the zone "
+                    f"{'/'.join(sorted(zones)).lower()}, but {column} would be read in "
+                    f"{self._time_zone.tzname(value)}; set `time_zone` in the file's format"
                 )
         return self._time_zone
+
+    def _refuse_partial_offsets(self, role: str, values: list[datetime], others: list[datetime]) -> None:
+        """A UTC offset in another cell of the row may or may not apply to a naive value."""
+        zone = self.get_time_zone(self._roles[role], [])
+        for index, (value, other) in enumerate(zip(values, others, strict=True)):
+            if other.tzinfo and not value.tzinfo and other.astimezone(zone).utcoffset() != other.utcoffset():
+                problem = (
+                    f"another time of this row has the UTC offset {other:%z}; write it in both or neither"
+                )
+                raise self._table.create_error(index, self._roles[role], problem)
+
+    def _refuse_partial_meridiems(self) -> None:
+        """In `4:00,7:00 PM`, the PM may apply to both times."""
+        for role, other_role in (("start", "end"), ("end", "start")):
+            for index, (text, other) in enumerate(
+                zip(self._texts[role], self._texts[other_role], strict=True)
+            ):
+                if _TWELVE_HOUR_TIME.search(text) and cells.MERIDIEM_PATTERN.search(other):
+                    raise self._table.create_error(index, self._roles[role], f"add AM or PM, as in {other!r}")
 
     def _parse_datetimes(self, role: str, date_role: str = "") -> list[datetime]:
         """A file without dates has its times on the first day of Unix time."""
@@ -120,9 +149,11 @@ class TimeColumns:
         if days and self._has_times_of_day(role):
             times = self._parse_cells(role, cells.parse_times_of_day)
             values = [datetime.combine(day, time()) + value for day, value in zip(days, times, strict=True)]
-            for index in range(1, len(values)) if "start" not in self._roles else ():
-                if values[index] == days[index - 1] and values[index - 1].hour == 23:
-                    raise self._table.create_error(index, self.column, "write the end of a day as 24:00")
+            self._refuse_partial_offsets(role, values, days)
+            for row in range(1, len(values)) if "start" not in self._roles else ():
+                for index, neighbour in ((row, row - 1), (row - 1, row)):  # oldest or newest first
+                    if values[index] == days[neighbour] and values[neighbour].hour == 23:
+                        raise self._table.create_error(index, self.column, "write the end of a day as 24:00")
             return values
         values = self._parse_cells(role, cells.parse_datetimes, self._time_zone, self._format.is_day_first)
         for index, (day, value) in enumerate(zip(days, values, strict=False)):
@@ -162,8 +193,15 @@ class TimeColumns:
             values, duration = self._parse_datetimes("start", "date"), 0.0
             self._refuse_hour_ending_starts([value.time() for value in values])
             end_values = self._parse_ends(values) if "end" in self._roles else None
+            if end_values:
+                self._refuse_partial_meridiems()
+                self._refuse_partial_offsets("start", values, end_values)
+                self._refuse_partial_offsets("end", end_values, values)
         else:
             end_values = self._parse_datetimes("end", "end_date" if "end_date" in self._roles else "date")
+            seconds = _convert_to_seconds(end_values, UTC)[0]
+            shortfalls = (_round_inclusive_ends(seconds) - seconds).tolist()
+            end_values = [end + timedelta(seconds=s) for end, s in zip(end_values, shortfalls, strict=True)]
             if np.isinf(duration := find_mode(np.diff(np.unique(_convert_to_seconds(end_values, UTC))))):
                 raise InputError(f"{self._table.path}: one end gives no duration; add a `start` column")
             values = [value - timedelta(seconds=duration) for value in end_values]

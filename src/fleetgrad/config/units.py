@@ -21,7 +21,11 @@ PRICE_UNITS: Units = (
     | dict.fromkeys(_HUNDREDTHS.split(), ("currency", 0.01))
     | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
 )
-_TITLE_UNIT_PATTERN = re.compile(r"\S{1,9} ?(?:/|per) ?[km]?wh\b|\bin (?:cents|pence)\b", re.IGNORECASE)
+TITLE_UNIT_PATTERN = re.compile(
+    r"\S{1,9} ?(?:/|per) ?[km]?wh\b"
+    r"|\b(?:in|units?|uom|currency)\W{1,3}(?:cents|pence|GBX|(?-i:GBp)|[km]?wh)\b(?: ?(?:/|per) ?[km]?wh\b)?",
+    re.IGNORECASE,
+)
 
 
 def create_suffix_pattern(units: Units) -> str:
@@ -30,6 +34,7 @@ def create_suffix_pattern(units: Units) -> str:
 
 
 def _split_words(text: str) -> list[str]:
+    text = re.sub(r"\bGB[pXx]\b", "pence", text)  # only the letter case tells GBp from GBP
     words = re.findall(r"[^\W_]+|[^\w\s/()\[\].,:*#-]", unicodedata.normalize("NFKC", text).casefold())
     return [word for word in words if word not in ("in", "per")]
 
@@ -57,7 +62,7 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    stated = " ".join([header, *_TITLE_UNIT_PATTERN.findall(table.title)])
+    stated = " ".join([header, *TITLE_UNIT_PATTERN.findall(table.title)])
     common_words = _split_words(setting[1]) + [word for word in _split_words(stated) if word in units]
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)

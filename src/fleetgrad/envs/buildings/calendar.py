@@ -97,15 +97,20 @@ def compute_hour_starts(config: CalendarConfig) -> FloatArray:
     return hour_starts
 
 
+def _compute_end_time(config: CalendarConfig) -> float:
+    next_day = config.last_day + timedelta(days=1)
+    return datetime.combine(next_day, time(), load_time_zone(config.time_zone)).timestamp()
+
+
 def resample_calendar(
     config: CalendarConfig, calendar: Calendar, starts: FloatArray, duration: float
 ) -> tuple[FloatArray | None, FloatArray | None]:
     """Return each interval's mean price, and its fraction within events, if the calendar covers them all."""
     hour_starts = compute_hour_starts(config)
-    end = datetime.combine(config.last_day + timedelta(days=1), time(), load_time_zone(config.time_zone))
+    end_time = _compute_end_time(config)
 
     def compute_means(hourly_values: Any, changes: FloatArray | None) -> FloatArray | None:
-        if hourly_values is None or starts.min() < hour_starts.min() or starts.max() >= end.timestamp():
+        if hourly_values is None or starts.min() < hour_starts.min() or starts.max() >= end_time:
             return None
         return StepFunction.from_hours(hour_starts, hourly_values, changes).compute_means(starts, duration)
 
@@ -118,8 +123,11 @@ def resample_calendar(
 def read_calendar(config: CalendarConfig) -> Calendar:
     hour_starts = compute_hour_starts(config)
     weather = read_weather(Path(config.weather_file), hour_starts) if config.weather_file else None
-    prices = read_prices(config, hour_starts) if config.tariff_file else None
-    events, event_steps, late_starts = read_events(config, hour_starts) if config.events_file else (None,) * 3
+    # An episode omits the last hour of a day with 25 hours, but a report needs its price and events.
+    last_hours = np.append(hour_starts[0, 1:], _compute_end_time(config)) - HOUR_SECONDS
+    all_hours = np.vstack([hour_starts, np.maximum(hour_starts[-1], last_hours)])
+    prices = read_prices(config, all_hours) if config.tariff_file else None
+    events, event_steps, late_starts = read_events(config, all_hours) if config.events_file else (None,) * 3
     return Calendar(
         hour_starts.shape[1],
         weather,

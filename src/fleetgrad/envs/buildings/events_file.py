@@ -58,6 +58,7 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events
         announced_times = TimeColumns(table.select_rows(rows), roles, config.time_zone, file_format)
         announcements[rows] = announced_times.parse_instants("announced")
 
+    hour_starts = hour_starts[:HOUR_COUNT]  # without the last hour of a day with 25 hours
     is_active = np.zeros(hour_starts.shape, np.bool_)
     announcement_hour = np.zeros(hour_starts.shape[1])
     for index in np.flatnonzero(is_used).tolist():

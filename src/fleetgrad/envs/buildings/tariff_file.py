@@ -87,7 +87,7 @@ class _Tariff:
         zone = load_time_zone(self._config.time_zone)
         noons = [datetime.fromtimestamp(t, zone).replace(tzinfo=None) for t in hour_starts[12].tolist()]
         file_zone = self.times.get_time_zone(self.times.column, noons)
-        times = np.union1d(hour_starts, hour_starts[-1, :-1] + HOUR_SECONDS)  # a day can have 25 hours
+        times = np.unique(hour_starts)
         clocks = [datetime.fromtimestamp(seconds, file_zone) for seconds in times.tolist()]
         hours = np.array([(t.weekday() * 24 + t.hour) * HOUR_SECONDS + t.minute * 60.0 for t in clocks])
         applies = _parse_weekdays(self._table, self._roles)
@@ -160,7 +160,10 @@ def _sort_used_rows(starts: FloatArray, is_used: BoolArray) -> list[int]:
 
 
 def read_prices(config: CalendarConfig, hour_starts: FloatArray) -> StepFunction:
-    """Return the price per kWh by Unix time. A price without an end holds until the next."""
+    """Return the price per kWh by Unix time. A price without an end holds until the next.
+
+    `hour_starts` has shape (25, days), and includes the last hour of a day with 25 hours.
+    """
     tariff = _Tariff(config)
     compute_prices = tariff.compute_dated_prices if tariff.times.is_dated else tariff.compute_weekly_prices
     return compute_prices(hour_starts)

@@ -16,14 +16,16 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fleetgrad.arrays import BoolArray, FloatArray
-from fleetgrad.config.columns import SIGNIFICANT_VALUE, TIME_PATTERNS, find_value
+from fleetgrad.config.columns import SIGNIFICANT_VALUE, TIME_PATTERNS, find_value, refuse_unnamed_columns
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
 from fleetgrad.config.tables import MAX_HEADER_LINE, SPACES, Table, find_header, normalize_name, open_text
 from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.joined_tables import refuse_different_tables
 from fleetgrad.reports.rollout.meter_format import (
     EXPORT_WORDS,
     METER_SCHEMA,
+    MONEY_COLUMN,
     MeterFormat,
     complete_format,
     create_units,
@@ -82,7 +84,9 @@ class _MeterFile:
         self.roles = METER_SCHEMA.assign_roles(path, names, self.format)
         METER_SCHEMA.refuse_rows_above_header(self._header, self.roles)
         unread = METER_SCHEMA.list_unread_columns(names, self.roles, self.format)
-        rows = pl.scan_csv(
+        unread = [name for name in unread if not MONEY_COLUMN.search(name)]
+        unnamed = [f"#{index}" for index, name in enumerate(names) if not name]
+        cells = pl.scan_csv(
             path.absolute(),
             glob=False,
             has_header=False,
@@ -93,9 +97,10 @@ class _MeterFile:
             missing_columns="insert",
             extra_columns="ignore",
         )
-        rows = self._add_accounts(rows).with_row_index("#line", line_count + 1)
+        rows = self._add_accounts(cells).with_row_index("#line", line_count + 1)
         has_commas = self._header.delimiter != "," or '"' in "".join(lines[line_count:])  # affects only speed
-        self.rows = self._add_codes(rows, unread, has_commas)
+        self.rows = self._add_codes(rows, unread + unnamed, has_commas)
+        self._last_lines: list[int] = []
         self._codes, self.batches, first_rows = dict[str, NDArray[Any]](), list[pl.DataFrame](), []
         try:
             batches = filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT))
@@ -112,11 +117,17 @@ class _MeterFile:
                 texts = rows.select(pl.col(normalize_name(header)).unique().fill_null("").str.strip_chars())
                 find_value(path, header, texts.collect().to_series().to_list(), value)
             raise InputError(f"{path}: no rows below the header have a reading")
+        if max(self._last_lines) - line_count > sum(map(len, self.batches)):  # a line has no reading
+            refuse_different_tables(
+                cells.with_row_index("#line", line_count + 1), self._header, names, self.roles
+            )
         self._first_rows = pl.concat(first_rows, rechunk=True)
         for line_number in self._first_rows.filter("#extra")["#line"]:
             raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
         texts_by_name = {name: self.create_table(name).columns[name] for name in unread}
         METER_SCHEMA.refuse_significant_columns(path, texts_by_name, self.format)
+        for name in unnamed:
+            refuse_unnamed_columns(path, self.create_table(name).columns[name])
 
     def _get_names(self, *roles: str) -> list[str]:
         return [self.roles[role] for role in roles if role in self.roles]
@@ -159,6 +170,7 @@ class _MeterFile:
 
     def _split_batch(self, batch: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
         """Return the rows with a new code or an extra field, and all rows without their texts."""
+        self._last_lines.append(batch["#line"][-1])
         is_kept = batch["#extra"].fill_null(False).to_numpy(writable=True)
         numbers = {column.name: column.to_numpy() for column in batch if " " in column.name}
         for name, codes in ((name, codes) for name, codes in numbers.items() if name.endswith(" code")):

@@ -17,6 +17,8 @@ class MeterFormat(FileFormat, frozen=True):
 
 EXPORT_WORDS = ("export", "generation")
 """In a row's unit or direction, these mark energy that is sent to the grid."""
+MONEY_COLUMN = re.compile(r"(^|_)(costs?|credits?|charges)(_|$)")
+"""Such a column is ignored, because the report computes costs from the tariff."""
 
 
 def create_units(interval_hours: float) -> Units:
@@ -42,8 +44,14 @@ METER_SCHEMA = Schema(
     "the --format file",
 )
 _FORMATS_BY_PATTERN = {
-    # Green Button, Smart Meter Texas, ESB Networks and UK Power Networks.
-    "start_time.*electric_usage": MeterFormat(ignored_columns=("COST", "NOTES"), is_day_first=False),
+    # Green Button of PG&E and of SDG&E, Smart Meter Texas, ESB Networks and UK Power Networks.
+    "start_time.*electric_usage": MeterFormat(ignored_columns=("NOTES",), is_day_first=False),
+    "start_time_duration_consumption": MeterFormat(
+        {"energy": "Consumption", "export": "Generation"},
+        ignored_columns=("Meter Number", "Duration", "Net"),
+        is_day_first=False,
+        unit="kWh",
+    ),
     "usage_start_time": MeterFormat(
         {"meter": "ESIID", "date": "USAGE_DATE", "start": "USAGE_START_TIME", "end": "USAGE_END_TIME"},
         ignored_columns=("REVISION_DATE", "ESTIMATED_ACTUAL"),
@@ -73,6 +81,7 @@ def complete_format(given: MeterFormat, first_lines: list[str]) -> MeterFormat:
         given,
         columns=columns | given.columns,
         ignored_columns=known.ignored_columns + given.ignored_columns,
+        unit=given.unit or known.unit,
         time_zone=given.time_zone or known.time_zone,
         is_day_first=known.is_day_first if given.is_day_first is None else given.is_day_first,
     )

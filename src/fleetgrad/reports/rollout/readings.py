@@ -29,6 +29,12 @@ _MIN_LONG_INTERVAL_RATIO = 1.5
 _MIN_REGISTER_KW = 10
 _MIN_IDLE_FRACTION = 0.05
 """A meter that reads 0 this often on other days, such as an air conditioner's own, may be idle for days."""
+_MAX_TRUE_ZERO_HOURS = 4
+"""A battery may supply a building for an event of this length."""
+_MIN_BASE_LOAD_FRACTION = 0.05
+"""Of a meter's median. Readings below it show that the meter can reach 0, as with solar panels."""
+_CATCH_UP_QUANTILE = 0.99
+"""A reading holds a gap's energy only if it exceeds its neighbours by more than this share of readings do."""
 
 
 @dataclass(frozen=True)
@@ -115,6 +121,49 @@ def _find_implausible_readings(values: FloatArray, limit: float, day_length: int
     return is_implausible
 
 
+def _find_zeros_below_base_load(values: FloatArray, day_length: int) -> BoolArray:
+    """Mark the zeros of a meter that rarely has any, and whose other readings never come close to 0."""
+    is_zero: BoolArray = values == 0
+    others, run_count = values[~is_zero], np.count_nonzero(is_zero & np.diff(is_zero, prepend=False))
+    if (
+        len(others) < max(_MIN_SERIES_LENGTH, len(values) / 2)
+        or not 0 < run_count <= 1 + len(values) / day_length / 3
+    ):
+        return np.zeros_like(is_zero)
+    return is_zero & bool(np.quantile(others, 0.01) > _MIN_BASE_LOAD_FRACTION * abs(np.median(others)))
+
+
+def _find_catch_up_readings(values: FloatArray, gap_counts: FloatArray) -> BoolArray:
+    """Mark the readings that exceed both neighbours by over half the usual energy of the preceding gap.
+
+    `gap_counts` has the number of missing intervals before each of `values`.
+    """
+    if len(values) < _MIN_SERIES_LENGTH or not gap_counts.any():
+        return np.zeros(len(values), np.bool_)
+    padded = np.pad(values, 1, "reflect")
+    neighbours = np.maximum(padded[:-2], padded[2:])
+    excess, mean = values - neighbours, np.abs(values[gap_counts == 0]).mean()
+    is_catch_up: BoolArray = (gap_counts > 0) & (
+        2 * excess > gap_counts * np.clip(neighbours, mean / 2, mean)
+    )
+    if is_catch_up.any():
+        # By chance, a few of many gaps precede a high reading.
+        quantile = _CATCH_UP_QUANTILE if 3 * is_catch_up.sum() >= 1 + np.count_nonzero(gap_counts) else 1
+        is_catch_up &= excess > np.quantile(excess[gap_counts == 0], quantile, method="higher")
+    return is_catch_up
+
+
+def _find_dropouts(starts: FloatArray, values: FloatArray, seconds: float) -> BoolArray:
+    """Mark the zeros that stand for missing readings, and the readings that hold a gap's energy."""
+    is_zero = _find_zeros_below_base_load(values, round(DAY_SECONDS / seconds))
+    is_dropout = is_zero & _find_long_runs(values, round(_MAX_TRUE_ZERO_HOURS * HOUR_SECONDS / seconds) + 1)
+    indexes = np.flatnonzero(~is_zero)
+    gap_counts = np.append(0, np.rint(np.diff(starts[indexes]) / seconds) - 1)
+    for index in np.flatnonzero(_find_catch_up_readings(values[indexes], gap_counts)).tolist():
+        is_dropout[indexes[index - 1] + 1 : indexes[index] + 1] = True
+    return is_dropout
+
+
 def _find_possibly_constant_meters(energies: FloatArray, day_length: int) -> BoolArray:
     """A constant day includes four consecutive samples, which are equal or missing."""
     is_change = np.abs(np.diff(energies[:, :: day_length // 4])) > 0
@@ -135,7 +184,8 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     usual_maximum = float(np.median(maxima[maxima > 0])) if (maxima > 0).any() else 0.0
     fleet_limit = max(limit, _MAX_METER_TO_FLEET_RATIO * usual_maximum)
     day_length = round(DAY_SECONDS / readings.interval_seconds)
-    is_suspect = (np.fmax(maxima, -minima) > limit) | np.isin(minima, _NEGATIVE_CODES)
+    is_suspect = (np.fmax(maxima, -minima) > limit) | np.isin(minima, (0, *_NEGATIVE_CODES))
+    is_suspect |= ~is_present.all(axis=1) | (np.diff(readings.starts) > readings.interval_seconds).any()
     for meter_index in np.flatnonzero(
         is_suspect | has_isolated_readings | _find_possibly_constant_meters(energies, day_length)
     ).tolist():
@@ -146,6 +196,10 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
         if has_isolated_readings[meter_index]:
             is_implausible |= _find_longer_intervals(readings, meter_index, is_present[meter_index])
         is_implausible |= values.max(where=~is_implausible, initial=0) > fleet_limit
+        starts = readings.starts[is_present[meter_index]][~is_implausible]
+        is_implausible[~is_implausible] = _find_dropouts(
+            starts, values[~is_implausible], readings.interval_seconds
+        )
         if is_implausible.any():
             implausible_kwh[meter_index] = values[is_implausible]
             energies[meter_index, is_present[meter_index]] = np.where(is_implausible, np.nan, values)

@@ -1,0 +1,50 @@
+"""Checks that the tables of a joined meter file agree with the first, whose header is used for all."""
+
+import re
+
+import polars as pl
+
+from fleetgrad.config.columns import Roles
+from fleetgrad.config.tables import Table, normalize_name
+from fleetgrad.config.units import TITLE_UNIT_PATTERN
+from fleetgrad.config.zones import find_title_zones
+from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
+
+_TIME_PATTERN = r"^\W*([A-Za-z]{3,9}[.,]* ){0,2}\d"
+
+
+def _find_statements(title: str) -> set[str]:
+    return find_title_zones(title) | set(TITLE_UNIT_PATTERN.findall(title))
+
+
+def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> None:
+    """`rows` has `#line` and the cells of each line below `header`, whose fields have the `names`."""
+    time_name = roles.get("start") or roles["end"]
+    header_patterns = (
+        "|".join([time_name, METER_SCHEMA.patterns["start"], METER_SCHEMA.patterns["end"]]),
+        "|".join([roles["energy"], METER_SCHEMA.patterns["energy"]]),
+    )
+    cells = pl.exclude("#line")
+    rows = rows.filter(~pl.col(time_name).fill_null("").str.contains(_TIME_PATTERN))
+    first_statements = _find_statements(header.title)
+    for line_number, *texts in (
+        rows.group_by(cells)
+        .agg(pl.col("#line").min())
+        .select("#line", cells.fill_null(""))
+        .sort("#line")
+        .collect(engine="streaming")
+        .iter_rows()
+    ):
+        row_names = list(map(normalize_name, texts))
+        is_header = row_names[names.index(roles["energy"])] == roles["energy"] or all(
+            any(re.fullmatch(pattern, name) for name in row_names) for pattern in header_patterns
+        )
+        if row_names == [*names, ""]:
+            continue
+        if is_header or _find_statements(header.delimiter.join(texts)) - first_statements:
+            kind = "header" if is_header else "title's time zone or unit"
+            raise InputError(
+                f"{header.path}, line {line_number}: the {kind} differs from the first table's; "
+                "join only files with equal columns, time zones and units"
+            )
