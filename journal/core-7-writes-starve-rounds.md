@@ -10,3 +10,5 @@ Found by the model tester of the `core` area. With 18 to 28 writes a second, no 
 without the fix
 
 **Cost.** While no learner closes rounds, other writes wait for up to 3 s.
+
+With the fix, the script's round was delayed by 9.9 s, in one run on three shared cores. A step that takes over 3 s can still be displaced.

@@ -122,7 +122,9 @@ def find_any_mismatch(archive: Archive) -> str:
             bitmap_sum += int((((keys >> 5) % _MODULUS << (keys & 31)) % _MODULUS).sum())
     _, stored_bitmap_sum = _sum_terms(archive, "decision_bitmaps", _BITMAP_TERM)
     checks = {
-        "state": msgspec.msgpack.encode(state) == msgspec.msgpack.encode(archive.state),
+        # Release 0.6.0 could commit a NaN, which only the encodings show to be equal.
+        "state": state == archive.state
+        or msgspec.msgpack.encode(state) == msgspec.msgpack.encode(archive.state),
         "agents": agents.matches_table(archive),
         "versions": versions.fetchone() is None,
         "rounds": rounds.fetchone() is None,
