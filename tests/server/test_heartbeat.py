@@ -10,9 +10,11 @@ import msgspec
 import psutil
 import pytest
 
-from fleetgrad.server import heartbeat
+from fleetgrad.server import cpu_wait, heartbeat
 from fleetgrad.server.heartbeat import HANG_TIMEOUT_SECONDS, Heartbeat
+from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.processes import MonitoredProcess
+from fleetgrad.server.supervisor.reports import EtcdRole, ProcessReport, ReplicaReport
 from tests.cluster.harness import wait_until
 
 
@@ -20,6 +22,7 @@ from tests.cluster.harness import wait_until
 def process(monkeypatch):
     clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
     monkeypatch.setattr(heartbeat, "time", clock)
+    monkeypatch.setattr(cpu_wait, "time", clock)
     with open(os.devnull) as lock_file:
         yield (process := MonitoredProcess("child", lock_file.fileno()))
         asyncio.run(process.stop(timeout_seconds=0))
@@ -42,7 +45,7 @@ def assert_killed_after(process, seconds, caplog):
     caplog.clear()
     advance_clock(process, seconds - 1)
     assert "killing" not in caplog.text
-    advance_clock(process, 2)
+    advance_clock(process, 3)
     assert wait_until(process.reap) == -signal.SIGKILL
 
 
@@ -73,3 +76,23 @@ def test_runnable_process_is_charged_only_its_cpu_time(process, caplog):
     assert "killing" not in caplog.text
     process.monitor.sender.send(msgspec.msgpack.encode(Heartbeat(1.8)))
     assert wait_until(lambda: advance_clock(process, 0.5) or process.reap()) == -signal.SIGKILL
+
+
+@pytest.mark.parametrize(("wait_seconds", "is_restarted"), [(0.0, True), (0.9, False)])
+def test_etcd_is_not_restarted_for_the_time_that_it_waited_for_a_cpu(monkeypatch, wait_seconds, is_restarted):
+    now = 0
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
+    hang, stall, connection = watchdog.HangWatchdog(), watchdog.Watchdog(), watchdog.ConnectionWatchdog(2, 3)
+    report = ReplicaReport(
+        "a", None, etcd_role=EtcdRole.DISCONNECTED, processes={"etcd": ProcessReport(1, 1)}
+    )
+    for now in range(1, 40):
+        for detector in (hang, stall, connection):
+            detector.record_cpu_wait(wait_seconds)
+        peers = [] if 1 < now < 30 else [report]
+        results = [
+            hang.detect_hang(now == 1),
+            stall.detect_stall(report, True),
+            connection.detect_stall(True, peers),
+        ]
+    assert results == [is_restarted] * 3

@@ -9,7 +9,8 @@ from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
-import psutil
+
+from fleetgrad.server.cpu_wait import CpuWaitMeter
 
 DESCRIPTOR_VARIABLE = "FLEETGRAD_HEARTBEAT_DESCRIPTOR"
 HANG_TIMEOUT_SECONDS = 30.0
@@ -37,10 +38,6 @@ async def send_heartbeats(create_heartbeat: Callable[[], Heartbeat | None] = Hea
         await asyncio.sleep(_INTERVAL_SECONDS)
 
 
-def _has_runnable_thread(process: psutil.Process) -> bool:
-    return any(psutil.Process(thread.id).status() == psutil.STATUS_RUNNING for thread in process.threads())
-
-
 class HeartbeatMonitor:
     """The supervisor's side, for the successive processes of one name."""
 
@@ -56,7 +53,7 @@ class HeartbeatMonitor:
         self.silent_seconds = 0.0
         """Since the last heartbeat, without the time in which the process waited for a CPU."""
         self._poll_time = time.monotonic()
-        self._cpu_seconds = 0.0
+        self._wait_meter = CpuWaitMeter()
 
     def _receive_datagrams(self) -> list[bytes]:
         datagrams = []
@@ -74,9 +71,5 @@ class HeartbeatMonitor:
             return
         sample_seconds = min(self._poll_time - previous_time, _MAX_SAMPLE_SECONDS)
         if self.silent_seconds > 2 * _INTERVAL_SECONDS:
-            with contextlib.suppress(psutil.NoSuchProcess):  # a thread has just ended
-                process = psutil.Process(pid)
-                previous_seconds, self._cpu_seconds = self._cpu_seconds, sum(process.cpu_times()[:2])
-                if _has_runnable_thread(process):
-                    sample_seconds = min(sample_seconds, self._cpu_seconds - previous_seconds)
+            sample_seconds = max(sample_seconds - self._wait_meter.measure_wait_seconds(pid), 0.0)
         self.silent_seconds += sample_seconds

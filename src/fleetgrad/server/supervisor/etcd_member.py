@@ -16,6 +16,7 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_etcd_client
+from fleetgrad.server.cpu_wait import CpuWaitMeter
 from fleetgrad.server.supervisor.data_directory import create_foreign_data_error
 from fleetgrad.server.supervisor.etcd_command import build_etcd_command, build_etcd_environment
 from fleetgrad.server.supervisor.etcd_probes import (
@@ -104,6 +105,7 @@ class EtcdMember:
         self._rejoiner = Rejoiner(config)
         self._watchdog = Watchdog()
         self._hang_watchdog = HangWatchdog()
+        self._wait_meter = CpuWaitMeter()
         self._archive_watchdog = ArchiveWatchdog()
         self._connection_watchdog = ConnectionWatchdog(
             config.majority_count, _ELECTION_TIMEOUTS_BEFORE_RECONNECTION * config.election_timeout_ms / 1000
@@ -178,6 +180,10 @@ class EtcdMember:
             self._fetch_status(),
             self._archiver.fetch_status(),
         )
+        if pid := self._process.get_report().pid:
+            wait_seconds = self._wait_meter.measure_wait_seconds(pid)
+            for watchdog in (self._watchdog, self._hang_watchdog, self._connection_watchdog):
+                watchdog.record_cpu_wait(wait_seconds)
         foreign_names = [peer.name for peer in peers if is_foreign_peer(self.report, peer)]
         peers = [peer for peer in peers if peer.name not in foreign_names]
         self.report = replace(

@@ -55,6 +55,12 @@ class ConnectionWatchdog:
         self._partition_end_time = -float("inf")
         self._stall_start_time: float | None = None
 
+    def record_cpu_wait(self, seconds: float) -> None:
+        """A starved replica misses its peers' reports without any partition."""
+        self._contact_times = {
+            key: contact_time + seconds for key, contact_time in self._contact_times.items()
+        }
+
     @property
     def is_partition_recent(self) -> bool:
         return time.monotonic() - self._partition_end_time < _MAX_RETRANSMISSION_SECONDS
@@ -86,6 +92,9 @@ class HangWatchdog:
     def record_start(self) -> None:
         self._probe_time, self._has_answered = time.monotonic(), False
         self._silent_seconds = 0.0
+
+    def record_cpu_wait(self, seconds: float) -> None:
+        self._probe_time += seconds
 
     def detect_hang(self, has_answered: bool) -> bool:
         now = time.monotonic()
@@ -128,6 +137,10 @@ class Watchdog:
 
     def clear_failures(self) -> None:
         self._failure_times = []
+
+    def record_cpu_wait(self, seconds: float) -> None:
+        if self._stall_start:
+            self._stall_start = self._stall_start[0] + seconds, self._stall_start[1]
 
     def detect_stall(self, own: ReplicaReport, peers_can_serve: bool) -> bool:
         """Return whether the member has stayed out of service for too long while the others are in it."""
