@@ -3,6 +3,13 @@
 groups:
   - name: fleetgrad
     rules:
+      # A replica that is not ready exports the cluster's state as it was. It counts only if no replica is ready.
+      - record: instance:fleetgrad_ready:lagging
+        expr: fleetgrad_ready == 0 and on (job) fleetgrad_ready == 1
+
+      - record: job:fleetgrad_paused:current
+        expr: max by (job, cause) (fleetgrad_paused unless on (job, instance) instance:fleetgrad_ready:lagging)
+
       - alert: FleetgradNoQuorum
         # A replica that does not answer has no fleetgrad_has_quorum series, so `up` supplies its 0.
         expr: max by (job) (fleetgrad_has_quorum or 0 * up{job=~"fleetgrad.*"}) == 0
@@ -49,7 +56,7 @@ groups:
       - alert: FleetgradNoNewVersion
         expr: >-
           min by (job) (fleetgrad_commit_age_seconds / fleetgrad_round_seconds) > 60
-          unless on (job) fleetgrad_paused{cause="operator"}
+          unless on (job) job:fleetgrad_paused:current{cause="operator"}
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -57,7 +64,7 @@ groups:
           runbook: docs/runbook.md#fleetgradnonewversion
 
       - alert: FleetgradLeftPaused
-        expr: max by (job) (fleetgrad_paused{cause="operator"}) == 1
+        expr: max by (job) (job:fleetgrad_paused:current{cause="operator"}) == 1
         for: 24h
         labels: {severity: warning}
         annotations:
@@ -75,7 +82,10 @@ groups:
           runbook: docs/runbook.md#fleetgradmanyfiltered
 
       - alert: FleetgradCoalition
-        expr: max by (job) (avg_over_time(fleetgrad_coalition_fraction[15m])) > 0.05
+        expr: >-
+          max by (job) (
+            avg_over_time(fleetgrad_coalition_fraction[15m]) unless on (job, instance) instance:fleetgrad_ready:lagging
+          ) > 0.05
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -83,17 +93,22 @@ groups:
           runbook: docs/runbook.md#fleetgradcoalition
 
       - alert: FleetgradFleetNotCovered
-        expr: max by (job) (avg_over_time(fleetgrad_separability[30m])) > 0.72
+        expr: >-
+          max by (job) (
+            avg_over_time(fleetgrad_separability[30m]) unless on (job, instance) instance:fleetgrad_ready:lagging
+          ) > 0.72
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: The fleet's gradients differ from those of the learner's simulator.
           runbook: docs/runbook.md#fleetgradfleetnotcovered
 
+      # A paused round decides only stale submissions.
       - alert: FleetgradManyStale
         expr: >-
           sum by (job) (rate(fleetgrad_submissions_total{outcome="stale"}[30m]))
           / sum by (job) (rate(fleetgrad_submissions_total[30m])) > 0.1
+          unless on (job) job:fleetgrad_paused:current{cause=~"operator|automatic_rollback"}
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -104,9 +119,10 @@ groups:
         expr: >-
           sum by (job, label, value) (increase(fleetgrad_label_submissions_total{outcome!="applied"}[2h]))
           / sum by (job, label, value) (increase(fleetgrad_label_submissions_total[2h])) > 0.5
-          and avg by (job, label, value) (
+          and max by (job, label, value) (
             sum without (outcome) (increase(fleetgrad_label_submissions_total[2h]))
           ) >= 50
+          unless on (job) job:fleetgrad_paused:current{cause=~"operator|automatic_rollback"}
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -118,6 +134,7 @@ groups:
           max by (job) (
             (sum without (activity) (fleetgrad_activity_agents{online="true", activity=~"older_version|refusing"}) >= 3)
             / sum without (activity) (fleetgrad_activity_agents{online="true", activity=~".*_version|refusing"})
+            unless on (job, instance) instance:fleetgrad_ready:lagging
           ) > 0.35
         for: 15m
         labels: {severity: critical}
@@ -130,6 +147,7 @@ groups:
           max by (job, label, value) (
             (sum without (activity) (fleetgrad_label_activity_agents{online="true", activity=~"older_version|refusing"}) >= 3)
             / sum without (activity) (fleetgrad_label_activity_agents{online="true", activity=~".*_version|refusing"})
+            unless on (job, instance) instance:fleetgrad_ready:lagging
           ) > 0.5
         for: 2h
         labels: {severity: warning}
@@ -139,7 +157,7 @@ groups:
 
       - alert: FleetgradOverloaded
         expr: >-
-          sum by (job, instance) (rate(fleetgrad_requests_total{result=~".*_overloaded"}[10m]))
+          sum by (job, instance) (rate(fleetgrad_requests_total{result=~".*_overloaded|dropped_first_contact"}[10m]))
           / sum by (job, instance) (rate(fleetgrad_requests_total[10m])) > 0.2
         for: 15m
         labels: {severity: warning}
@@ -150,14 +168,18 @@ groups:
       - alert: FleetgradAutomaticRollback
         expr: >-
           min by (job) (fleetgrad_automatic_rollback_age_seconds) < 3600
-          or max by (job) (fleetgrad_paused{cause="automatic_rollback"})
+          or max by (job) (job:fleetgrad_paused:current{cause="automatic_rollback"})
         labels: {severity: critical}
         annotations:
           summary: The learner found that the policy had become worse, and rolled it back.
           runbook: docs/runbook.md#fleetgradautomaticrollback
 
       - alert: FleetgradReturnBelowThermostat
-        expr: max by (job) (fleetgrad_evaluated_return - fleetgrad_thermostat_return) < 0
+        expr: >-
+          max by (job) (
+            fleetgrad_evaluated_return - fleetgrad_thermostat_return
+            unless on (job, instance) instance:fleetgrad_ready:lagging
+          ) < 0
         for: 2h
         labels: {severity: critical}
         annotations:
@@ -171,6 +193,7 @@ groups:
             max by (job, thermostat) (
               (fleetgrad_evaluated_return - fleetgrad_thermostat_return) * ignoring (thermostat) group_right
               count_values without () ("thermostat", fleetgrad_thermostat_return)
+              unless on (job, instance) instance:fleetgrad_ready:lagging
             )
             < 0.8 * (
               max by (job, thermostat) (max_over_time((

@@ -119,3 +119,51 @@ tests:
       - expr: count(ALERTS{alertname="FleetgradReturnDropped", alertstate="firing"})
         eval_time: 150m
         exp_samples: [{labels: '{}', value: 1}]
+
+  - name: a lagging replica neither hides an alert nor prolongs one
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_ready{job="fleetgrad", instance="a"}', values: 1x29 0x170}
+      - {series: 'fleetgrad_ready{job="fleetgrad", instance="b"}', values: 1x200}
+      - {series: 'fleetgrad_thermostat_return{job="fleetgrad", instance="a"}', values: -2+0x200}
+      - {series: 'fleetgrad_thermostat_return{job="fleetgrad", instance="b"}', values: -2+0x200}
+      - {series: 'fleetgrad_evaluated_return{job="fleetgrad", instance="a"}', values: -1+0x200}
+      - {series: 'fleetgrad_evaluated_return{job="fleetgrad", instance="b"}', values: -1+0x39 -3+0x160}
+      - {series: 'fleetgrad_paused{job="fleetgrad", instance="a", cause="operator"}', values: 1x200}
+      - {series: 'fleetgrad_commit_age_seconds{job="fleetgrad", instance="b"}', values: 0+60x200}
+      - {series: 'fleetgrad_round_seconds{job="fleetgrad", instance="b"}', values: 30x200}
+      - {series: 'fleetgrad_coalition_fraction{job="fleetgrad", instance="a"}', values: 0.2x200}
+      - {series: 'fleetgrad_separability{job="fleetgrad", instance="a"}', values: 0.9x200}
+      - {series: 'fleetgrad_activity_agents{job="fleetgrad", instance="a", online="true", activity="refusing"}', values: 9x200}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 200m
+        exp_samples:
+          - {labels: '{alertname="FleetgradReturnBelowThermostat"}', value: 1}
+          - {labels: '{alertname="FleetgradReturnDropped"}', value: 1}
+          - {labels: '{alertname="FleetgradNoNewVersion"}', value: 1}
+          - {labels: '{alertname="FleetgradReplicaNotReady"}', value: 1}
+
+  - name: an operator's pause, in which only stale submissions are decided, raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_paused{job="fleetgrad", cause="operator"}', values: 1x200}
+      - {series: 'fleetgrad_submissions_total{job="fleetgrad", outcome="stale"}', values: 0+1x200}
+      - {series: 'fleetgrad_label_submissions_total{job="fleetgrad", label="a", value="b", outcome="stale"}', values: 0+1x200}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 200m, exp_samples: []}
+
+  - name: a reconnection storm is an overload
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x200}
+      - {series: 'fleetgrad_requests_total{job="fleetgrad", result="dropped_first_contact"}', values: 0+10x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="FleetgradOverloaded"}', value: 1}]

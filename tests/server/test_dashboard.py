@@ -245,6 +245,70 @@ def test_alarm_compares_suspects_with_active_devices_and_omits_quarantined_ones(
     assert "attic" not in page.content()
 
 
+def test_devices_that_lack_a_rollback_are_a_problem_but_no_refusal(viewer, page):
+    kind = DeviceKind((), True, RELEASE, "latest_version", True)
+    device_counts = {kind: 12, kind._replace(activity="older_version", lacks_rollback=True): 8}
+    viewer.show_dashboard(replace(HEALTHY, rollout=summarize_rollout(Rollout(b"", 1.0), device_counts)))
+    viewer.expect_states("Rollback pending")
+    assert "rolled-back version: 8." in page.inner_text("#notice")
+
+
+@pytest.mark.parametrize(
+    ("pause_reason", "pending_count", "expected_labels"),
+    [
+        ("operator: test", 0, ["Paused"]),
+        ("too_few_agents: test", 300, ["Paused"]),
+        ("too_few_agents: test", 3, ["Paused", "Late gradients"]),
+    ],
+)
+def test_pause_alone_makes_no_late_gradients(viewer, pause_reason, pending_count, expected_labels):
+    summary = replace(DASHBOARD.rounds[1], pause_reason=pause_reason, outcome_counts={"stale": 1})
+    replicas = [replace(STATUS.replicas[0], pending_agent_count=pending_count)]
+    status = replace(STATUS, pause_reason=pause_reason, replicas=replicas)
+    viewer.show_dashboard(replace(HEALTHY, status=status, rounds=[summary] * 18))
+    viewer.expect_states(*expected_labels)
+
+
+def test_failed_request_for_suspects_keeps_their_alarm(viewer, page):
+    def list_suspects():
+        raise UnavailableError("no replica answers")
+
+    viewer.suspects = create_suspects("barn", suspect_count=600)
+    for _ in range(8):
+        viewer.show_dashboard(HEALTHY)
+    viewer.expect_states("Attack or fault")
+    viewer.proxy._queries["suspects"] = list_suspects
+    for _ in range(8):
+        viewer.show_dashboard(HEALTHY)
+    viewer.expect_states("Attack or fault", "Suspects unknown")
+
+
+def test_faults_have_their_reason_and_are_apart_from_underperformance(viewer, page):
+    viewer.suspects = replace(
+        create_suspects(),
+        sensor_fault_count=1,
+        sensor_faults=[documents.SensorFault("attic", "invalid_sensor", "")],
+        underperforming_count=6,
+        underperforming=[documents.SensorFault("barn", "underperforming", "")],
+    )
+    page.clock.run_for(15_000)
+    expect(page.locator("#device-faults")).to_contain_text(
+        "Sensor faults: attic (invalid sensor)Underperforming under the policy: barn and 5 more"
+    )
+
+
+def test_quarantine_does_not_change_the_filtered_count_of_a_version(viewer, page):
+    counts = {"applied": 390, "filtered": 2, "quarantined": 8}
+    viewer.show_dashboard(replace(HEALTHY, rounds=[replace(HEALTHY.rounds[0], outcome_counts=counts)]))
+    assert page.locator("#versions td").all_inner_texts()[2:5] == ["390", "10", "0"]
+
+
+def test_timeout_is_not_blamed_on_the_proxy_alone(viewer, page):
+    viewer.may_respond.clear()
+    page.clock.run_for(23_000)
+    expect(page.locator("#notice")).to_contain_text("Either the replicas or")
+
+
 def test_loss_bound_names_the_version_that_was_checked(viewer):
     viewer.show_dashboard(replace(HEALTHY, rounds=[replace(HEALTHY.rounds[0], loss_bound=0.012)]))
     assert viewer.read_figure("Loss bound") == ["1.2%", "version 1,233"]

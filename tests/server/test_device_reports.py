@@ -39,6 +39,10 @@ def test_newest_report_counts_and_outlasts_a_restart(reports, tmp_path):
         assert copy.list_expired(4) == [3]
 
 
+def test_fault_ages_out(reports):
+    assert [list(reports.list_faults(hours * 3600)) for hours in (1, 3)] == [[], [2]]
+
+
 @pytest.mark.parametrize("size", [0, 20])
 def test_truncated_file_counts_as_absent(reports, tmp_path, size):
     path = tmp_path / "reports"

@@ -35,7 +35,7 @@ def test_commands_replies_and_history_agree_on_each_arm(tmp_path):
         assert acting_names == {row["name"] for row in run_command(directory, "rollout", "devices")}
         admin.revoke_devices(["device-1"])
         arms = read_device_arms(admin)
-    assert acting_names == {name for name in arms if arms[name].changes[-1].may_act}
+    assert acting_names - {"device-1"} == {name for name in arms if arms[name].changes[-1].may_act}
     assert [change[2:] for change in arms["device-0"].changes] == [(0.05, ""), (0.5, ""), (1.0, "site=a")]
     assert [name for name in arms if arms[name].revocation_unix_time] == ["device-1"]
 
@@ -90,7 +90,14 @@ def test_commands_metrics_and_dashboard_count_what_devices_report(tmp_path):
             assert ('activity="refusing",label="site",online="true",value="a"} 1.0' in text) == bool(headers)
 
         result = run_command(directory, "rollout", "set", 0)
-        assert (result["acting_count"], result["unstopped_count"]) == (1, 4)
+        assert (result["acting_count"], result["unstopped_count"]) == (1, 7)
         assert [
             row["name"][-1] for row in run_command(directory, "rollout", "devices", "--unstopped")
-        ] == list("0126")
+        ] == list("0123456")
+
+        run_command(directory, "agents", "revoke", "device-0", "device-1")
+        admin.roll_back_policy(0, reason="test")
+        devices[1].wait_for_reply(admin.replicas[0], fetch=Fetch(0), **requests[1])
+        result = run_command(directory, "rollout", "show")
+        assert (result["device_count"], result["unstopped_count"], result["rolled_back_count"]) == (6, 6, 6)
+        assert "latest_version" not in result["activity_counts"]

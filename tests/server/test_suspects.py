@@ -216,6 +216,25 @@ def test_device_of_a_mostly_offline_fleet_is_silent_only_after_a_lease():
     assert [device.name for device in suspects.silent] == ["device-8"]
 
 
+def test_device_of_a_mostly_offline_fleet_is_silent_if_it_stops_submitting_or_only_fetches():
+    coordinator = Coordinator(agent_count=12, min_active_agents=3, max_adversary_fraction=0)
+    rng = np.random.default_rng(0)
+    for row_count in (4, 3, 3, 3):
+        submit_rows(coordinator, rng.normal(size=(row_count, SPEC.block_size)), rng)
+        coordinator.close_round()
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {})
+    assert [device.name for device in suspects.silent] == ["device-3"]
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {}, online_indexes=[1, 7])
+    assert [device.name for device in suspects.silent] == ["device-3", "device-6"]
+
+
+def test_underperformance_is_no_sensor_fault():
+    faults = {1: ReportedFault("underperforming", 0), 2: ReportedFault("invalid_sensor", 0)}
+    suspects = list_suspects(Coordinator().archive, api.ListSuspects(5), faults)
+    assert (suspects.sensor_fault_count, [f.name for f in suspects.sensor_faults]) == (1, ["device-1"])
+    assert (suspects.underperforming_count, [f.name for f in suspects.underperforming]) == (1, ["device-0"])
+
+
 @pytest.mark.parametrize("scales", [[1], [0, 0, 0], [1, 1, 1], [1, 3e38, 1e-40, 0], [1] * 300])
 def test_statistics_are_finite_for_degenerate_rows(scales):
     rows = np.outer(scales, np.ones(8)).astype(np.float32)

@@ -30,7 +30,7 @@ def _create_row(counts: DeviceCounts, **fields: Any) -> dict[str, Any]:
 
 def _describe_rollout(client: AdminClient, as_json: bool) -> dict[str, Any]:
     rollout = client.get_rollout()
-    devices = (device for device in client.iterate_devices({}) if not device.is_revoked)
+    devices = client.iterate_devices({})
     summary = summarize_rollout(rollout, Counter(classify_device(rollout, device) for device in devices))
     if old_count := summary.release_counts.get(UNREPORTED_RELEASE):
         typer.echo(

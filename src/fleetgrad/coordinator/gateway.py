@@ -212,6 +212,8 @@ class Gateway:
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
             self._responder.refuse_exchange(exchange, RefusalReason.CATCHING_UP)
             return
+        if session.is_revoked:
+            session.record_revocation(now)
         # A refusal has no flags, and a revoked device must also stop using a policy that was rolled back.
         is_rolled_back = request.highest_version_seen < self._rollback_version
         if session.is_revoked and submission is None and not request.queries and not is_rolled_back:
@@ -258,6 +260,8 @@ class Gateway:
             msgspec.json.decode(session.labels_json) if state.rollout and state.rollout.label_shares else {}
         )
         reply.may_act = not session.is_revoked and may_device_act(state.rollout, session.agent_id, labels)
+        if request.fetch is not None:
+            session.is_permitted = reply.may_act
         reply.accepts_status = state.job_index > 0  # the log holds the job only after every upgrade
         # A device's first fetch has no status section, but its first gradient needs the settings too.
         takes_settings = request.settings_digest is not None or (request.report and reply.accepts_status)

@@ -32,6 +32,7 @@ class Session:
         "agent_index",
         "fault",
         "highest_counter",
+        "is_permitted",
         "is_revoked",
         "keys",
         "labels_json",
@@ -53,6 +54,8 @@ class Session:
         self.report = _REPORT_WITHOUT_STATUS
         """With `fault`, what the device's fetch at `report_time` said."""
         self.report_time = float("-inf")
+        self.is_permitted = False
+        """The `may_act` of the last reply to a fetch."""
         self.highest_counter = 0
         self.next_refusal_time = float("-inf")
         """Replayed and rate-limited requests are dropped in silence until then."""
@@ -66,6 +69,12 @@ class Session:
         """Firmware that sends no report is recognized by the sections that it does send."""
         implied_report = _REPORT_WITHOUT_STATUS if request.settings_digest is None else _REPORT_WITH_STATUS
         self.report, self.fault, self.report_time = request.report or implied_report, request.fault, now
+
+    def record_revocation(self, now: float) -> None:
+        """The device is told of its revocation, and sends no further report. Release 0.0.0 is unknown."""
+        release = self.report.release if self.report_time > float("-inf") else (0, 0, 0)
+        self.report, self.report_time = DeviceReport(DeviceActivity.OFF, release), now
+        self.is_permitted = False
 
     def accept_counter(self, counter: int) -> bool:
         """Record `counter`. Return False if it was seen before or is older than the replay window."""

@@ -91,17 +91,23 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """A `DeviceActivity`."""
     last_fetch_time: str | None = None
     is_online: bool = False
+    lacks_rollback: bool = False
+    """True if the last rollback followed that fetch. `activity` is then never `latest_version`."""
+    is_permitted: bool = False
+    """True if the reply to that fetch permitted the device to act, and its lease has not expired."""
 
 
 class DeviceCounts(msgspec.Struct, kw_only=True):
-    """Of devices that are not revoked."""
+    """A revoked device counts only while it may still act."""
 
     device_count: int = 0
+    """Without any revoked device."""
     acting_count: int = 0
     """Those that may act: they are in the rollout, or their firmware ignores it."""
     activity_counts: dict[str, int] = {}
     """By the `DeviceActivity` that each device last reported."""
     online_activity_counts: dict[str, int] = {}
+    """Without the reports from before the last rollback, which concern other versions."""
 
 
 class ShareCounts(DeviceCounts):
@@ -117,10 +123,12 @@ class LabelCounts(DeviceCounts):
 class RolloutSummary(DeviceCounts):
     fraction: float
     unstopped_count: int
-    """The devices outside the rollout that last reported acting, or whose firmware ignores the rollout."""
+    """The devices outside the rollout that may still act, by their last report or their firmware."""
     release_counts: dict[str, int]
     shares: list[ShareCounts]
     labels: list[LabelCounts]
+    rolled_back_count: int = 0
+    """The devices that may still act, and have not fetched since the last rollback."""
 
 
 class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -172,6 +180,9 @@ class Suspects(msgspec.Struct, frozen=True):
     sensor_faults: list[SensorFault]
     silent: list[SilentDevice]
     """Absent for longer than is usual in this fleet. Those with the most submissions before come first."""
+    underperforming_count: int = 0
+    underperforming: list[SensorFault] = []
+    """Their reports are evidence against the policy, and not against the devices."""
 
 
 class VersionSummary(msgspec.Struct, frozen=True):

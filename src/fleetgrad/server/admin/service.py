@@ -93,15 +93,12 @@ class AdminService:
             if isinstance(request, api.FindDevices) or not request.after_agent_index:
                 await self._reports.collect_reports()
             devices = await self._reader.run_query(query_devices, request)
-            return self._reports.add_reports(devices, self._follower.state.config.time_scale)
+            rollback_time = await self._monitor.find_rollback_time()
+            return self._reports.add_reports(devices, self._follower.state.config.time_scale, rollback_time)
         if isinstance(request, api.ListOutcomes):
             return await self._reader.run_query(list_outcomes, request.name, request.max_count)
         if isinstance(request, api.ListSuspects):
-            await self._reports.collect_reports()
-            expired_indexes = self._reports.list_expired((await self._reader.run_query(count_devices))[0])
-            return await self._reader.run_query(
-                list_suspects, request, self._reports.list_faults(), expired_indexes
-            )
+            return await self._list_suspects(request)
         if isinstance(request, api.ReadReplicaEntries):
             return await self._monitor.fetch_entries(request.replica_name, request.first_index)
         if isinstance(request, api.GetServerKey):
@@ -109,6 +106,18 @@ class AdminService:
         if isinstance(request, api.GetStatus):
             return await self._monitor.collect_status(request.requires_quorum)
         return await self._monitor.collect_dashboard(request.requires_quorum)
+
+    async def _list_suspects(self, request: api.ListSuspects) -> documents.Suspects:
+        await self._reports.collect_reports()
+        enrolled_count = (await self._reader.run_query(count_devices))[0]
+        time_scale = self._follower.state.config.time_scale
+        return await self._reader.run_query(
+            list_suspects,
+            request,
+            self._reports.list_faults(request.hours * 3600 / time_scale),
+            self._reports.list_expired(enrolled_count),
+            self._reports.list_online(enrolled_count, time_scale),
+        )
 
     def _get_server_key(self, includes_private_key: bool) -> documents.ServerKey:
         key = self._server_private_key

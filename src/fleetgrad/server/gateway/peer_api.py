@@ -15,6 +15,8 @@ REPORT_RECORD = np.dtype(
     [("agent_index", "<u4"), ("age_seconds", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")]
 )
 """A device's last fetch. The age is in wall seconds, and release 1.2.3 is 0x010203."""
+PERMISSION_FLAG = 0x80
+"""Set in `activity` if the reply permitted the device to act, and the request has `includes_permission`."""
 
 
 class CandidateQuery(msgspec.Struct, frozen=True):
@@ -28,7 +30,11 @@ class CandidateQuery(msgspec.Struct, frozen=True):
 
 
 def encode_reports(
-    sessions: Iterable[Session], now: float, time_scale: float, max_age_seconds: float
+    sessions: Iterable[Session],
+    now: float,
+    time_scale: float,
+    max_age_seconds: float,
+    includes_permission: bool = False,
 ) -> bytes:
     """Return a `REPORT_RECORD` for each recent fetch. `now` is in fleet seconds."""
     min_time = now - max_age_seconds * time_scale
@@ -37,7 +43,7 @@ def encode_reports(
             s.agent_index,
             (now - s.report_time) / time_scale,
             int.from_bytes(s.report.release),
-            s.report.activity,
+            s.report.activity | PERMISSION_FLAG * (includes_permission and s.is_permitted),
             s.fault,
         )
         for s in sessions

@@ -193,8 +193,9 @@ class GatewayService:
 
     async def _serve_reports(self, request: web.Request) -> web.Response:
         sessions, max_age_seconds = self._gateway.list_sessions(), float(request.query["max_age_seconds"])
+        now, includes_permission = self._get_fleet_time(), "includes_permission" in request.query
         return create_document_response(
-            encode_reports(sessions, self._get_fleet_time(), self._time_scale, max_age_seconds)
+            encode_reports(sessions, now, self._time_scale, max_age_seconds, includes_permission)
         )
 
     async def _serve_status(self, request: web.Request) -> web.Response:

@@ -13,11 +13,15 @@ const AGE_CHECK_MILLISECONDS = 500;
 const FAILURES = {
   403: { label: "Expired link", notice: "“fleetgrad dashboard” was restarted with a new token. Open the URL that it printed." },
   503: { label: "Unreachable", notice: "No replica answers. Run “fleetgrad cluster status” for the causes." },
+  TimeoutError: { label: "Unreachable", notice: "The request timed out. Either the replicas or “fleetgrad dashboard” hang. Run “fleetgrad cluster status”." },
   other: { label: "Unreachable", notice: "“fleetgrad dashboard” does not answer. Check that it is running." },
 };
+const UNKNOWN_SUSPECTS = { label: "Suspects unknown", color: "amber", notice: "No replica has supplied a current list of suspects." };
 
 let dashboard = null;
+/** The last list that arrived, so that a failed request does not end its alarm. */
 let suspects = null;
+let areSuspectsCurrent = false;
 let failure = null;
 /** When the request for `dashboard` was sent. A slow response can describe the cluster as it was then. */
 let requestTime = Date.now();
@@ -27,7 +31,7 @@ function listStates(isStale) {
   if (failure) return [{ label: failure.label, color: "red", notice: failure.notice + consequence }];
   if (isStale) return [{ label: "Stale", color: "red", notice: `No new data is arriving.${consequence}` }];
   if (!dashboard) return [{ label: "Connecting", color: "muted" }];
-  const problems = listProblems(dashboard, suspects);
+  const problems = [...listProblems(dashboard, suspects), ...(areSuspectsCurrent ? [] : [UNKNOWN_SUSPECTS])];
   return problems.length > 0 ? problems : [{ label: "Training", color: "green" }];
 }
 
@@ -57,16 +61,18 @@ async function pollDashboard() {
     getElement("updated").textContent = `Updated ${formatTime(requestTime / 1000)}`;
   } catch (error) {
     console.warn(error);
-    failure = FAILURES[error.cause] ?? FAILURES.other;
+    failure = FAILURES[error.cause] ?? FAILURES[error.name] ?? FAILURES.other;
   }
   setTimeout(pollDashboard, Math.min(startTime - Date.now(), 0) + POLL_MILLISECONDS);
   drawStates();
 }
 
 async function pollSuspects() {
-  suspects = await fetchDocument("suspects").catch(() => null);
-  setTimeout(pollSuspects, SUSPECTS_POLL_MILLISECONDS);
-  drawSuspects(suspects);
+  const latest = await fetchDocument("suspects").catch(() => null);
+  [suspects, areSuspectsCurrent] = [latest ?? suspects, latest !== null];
+  setTimeout(pollSuspects, latest ? SUSPECTS_POLL_MILLISECONDS : POLL_MILLISECONDS);
+  drawSuspects(latest);
+  drawStates();
 }
 
 window.addEventListener("resize", () => dashboard && drawPanels(dashboard));

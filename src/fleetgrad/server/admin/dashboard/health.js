@@ -15,6 +15,7 @@ const CURRENT_ROUND_COUNT = 20;
 const MIN_STEP_COUNT = 10;
 const ROLLBACK_NOTICE_SECONDS = 3600;
 const STANDARD_ERROR_COUNT = 3;
+const LASTING_PAUSE = /^(operator|automatic_rollback):/;
 
 export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
 export const countOutcome = (summaries, name) => sumValues(summaries.map((summary) => summary.outcome_counts[name] ?? 0));
@@ -64,9 +65,14 @@ function describeAbsence({ has_quorum: hasQuorum, active_count: activeCount, ...
   return hasQuorum && activeCount === 0 && "No device has sent a gradient in the last window.";
 }
 
-/** A version that no round created makes every gradient in flight stale, for at most the lag limit. */
-function describeStaleness(dashboard, rounds) {
-  const staleShare = computeShare(rounds, "stale");
+/**
+ * A paused round decides only stale submissions, and leaves the others pending.
+ * A version that no round created makes every gradient in flight stale, for at most the lag limit.
+ */
+function describeStaleness({ status, ...dashboard }, recentRounds) {
+  const rounds = recentRounds.filter((round) => !LASTING_PAUSE.test(round.pause_reason));
+  const pendingCount = status.pause_reason ? sumValues(status.replicas.map((replica) => replica.pending_agent_count)) : 0;
+  const staleShare = countOutcome(rounds, "stale") / (countDecided(rounds) + pendingCount || 1);
   if (staleShare <= MAX_REFUSED_SHARE) return "";
   const minTime = rounds[0].unix_time - dashboard.version_lag_limit * dashboard.round_wall_seconds;
   const event = dashboard.events.find(({ version, unix_time: time }) => version && time >= minTime);
@@ -121,7 +127,8 @@ export function listProblems(dashboard, suspects) {
     ["Not covered", "amber", describeCoverage(dashboard)],
     ["Late gradients", "amber", describeStaleness(dashboard, rounds)],
     ["No devices", "amber", describeAbsence(status)],
-    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices --unstopped” lists them.`],
+    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that may still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices --unstopped” lists them.`],
+    ["Rollback pending", "amber", rollout?.rolled_back_count > 0 && `Devices that lack the last rollback, and may still act on a rolled-back version: ${formatCount(rollout.rolled_back_count)}.`],
     ["Not deployed", "amber", isUndeployed && "No device is in the rollout. The gain below is only simulated."],
   ]
     .filter(([, , notice]) => notice)

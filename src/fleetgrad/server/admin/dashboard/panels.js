@@ -24,6 +24,7 @@ const OUTCOMES = [
   { name: "stale", color: "amber" },
   { name: "superseded", color: "violet" },
   { name: "quarantined", color: "grey" },
+  { name: "malformed", color: "pink" },
 ];
 const ACTIVITY_HEADINGS = {
   latest_version: "Latest version",
@@ -43,6 +44,9 @@ const EVENT_MARKERS = {
 const trafficSamples = [];
 
 const countOutcomes = (summary, outcomes) => outcomes.map(({ name }) => countOutcome([summary], name));
+/** Return [applied, filtered, stale] as `versions list` counts them: a quarantine's refusals are filtered too. */
+const countCommittedOutcomes = (round) =>
+  [["applied"], ["filtered", "quarantined"], ["stale"]].map((names) => sumValues(names.map((name) => countOutcome([round], name))));
 const createLabel = ({ key, value }, color) => createElement("span", color, createElement("span", "muted", `${key} `), value);
 const formatAction = ({ action, is_automatic: isAutomatic }) => (isAutomatic ? "automatic " : "") + (EVENT_MARKERS[action]?.name ?? action);
 
@@ -157,7 +161,7 @@ function drawVersions({ rounds, events, version_lag_limit: lagLimit }) {
     ...steps.map((round) => [
       round,
       formatCount(round.version),
-      [...countOutcomes(round, OUTCOMES.slice(0, 3)).map(formatCount), formatPercent(round.coalition_fraction), round.separability?.toFixed(2) ?? "–"],
+      [...countCommittedOutcomes(round).map(formatCount), formatPercent(round.coalition_fraction), round.separability?.toFixed(2) ?? "–"],
     ]),
     ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), Array(5).fill("–")]),
   ]
@@ -226,7 +230,8 @@ function drawLabels({ labels, rounds }) {
 export function drawSuspects(suspects) {
   const container = getElement("suspects");
   const groups = [
-    ["Sensor faults", suspects?.sensor_faults, suspects?.sensor_fault_count],
+    ["Sensor faults", suspects?.sensor_faults.map(({ name, reason }) => ({ name: `${name} (${formatName(reason)})` })), suspects?.sensor_fault_count],
+    ["Underperforming under the policy", suspects?.underperforming, suspects?.underperforming_count],
     ["Silent", suspects?.silent, suspects?.silent_count],
   ].filter(([, , count]) => count);
   const lines = groups.map(([title, devices, count]) => createElement("p", "", `${title}: ${formatDevices(devices, count)}`));
@@ -239,7 +244,7 @@ export function drawSuspects(suspects) {
     `${formatCount(agent.refused_count)} of ${formatCount(agent.submission_count)}`,
   ]);
   const headings = [`Device (${rows.length} of ${formatCount(suspects.suspect_count)})`, "Score", "Refused"];
-  drawTable(container, headings, rows, "No device has significant evidence against it");
+  drawTable(container, headings, rows, "No device has significant evidence against it. That does not rule out an attack");
 }
 
 function drawRequests({ traffic }) {

@@ -22,7 +22,7 @@ from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.admin.queries.suspects import ReportedFault
 from fleetgrad.server.files import get_staging_path
-from fleetgrad.server.gateway.peer_api import REPORT_RECORD, REPORTS_PATH
+from fleetgrad.server.gateway.peer_api import PERMISSION_FLAG, REPORT_RECORD, REPORTS_PATH
 
 COLLECTION_TIMEOUT_SECONDS = 1.0
 _ONLINE_SECONDS = 5400
@@ -60,6 +60,8 @@ class DeviceReports:
         known_ages = unix_time - self._rows["unix_time"][records["agent_index"]]
         records = records[(records["age_seconds"] < known_ages) | (known_ages < 0)]  # the clock may go back
         self._rows["unix_time"][records["agent_index"]] = unix_time - records["age_seconds"]
+        known_releases = self._rows["release"][records["agent_index"]]
+        records["release"] = np.where(records["release"], records["release"], known_releases)
         for name in ("release", "activity", "fault"):
             self._rows[name][records["agent_index"]] = records[name]
 
@@ -71,7 +73,8 @@ class DeviceReports:
         """A worker that does not answer is asked for the same period again."""
         start_time = time.monotonic()
         max_age_seconds = start_time - self._collection_times[url] + 2 * COLLECTION_TIMEOUT_SECONDS
-        data = await self._fetch_bytes(f"{url}{REPORTS_PATH}?max_age_seconds={max_age_seconds:.3f}")
+        query = f"max_age_seconds={max_age_seconds:.3f}&includes_permission=1"
+        data = await self._fetch_bytes(f"{url}{REPORTS_PATH}?{query}")
         if data is not None:
             self._collection_times[url] = start_time
             self.add_records(data, time.time())
@@ -94,39 +97,60 @@ class DeviceReports:
             await self.collect_reports()
             await asyncio.to_thread(self.save_rows)
 
-    def read_rows(self, agent_indexes: IntArray, time_scale: float) -> tuple[Rows, BoolArray]:
-        """Return each device's report, and whether it is online. A device is off after its lease."""
+    def read_rows(
+        self, agent_indexes: IntArray, time_scale: float, rollback_time: float
+    ) -> tuple[Rows, BoolArray, BoolArray, BoolArray]:
+        """Return (reports, is_online, lacks_rollback, is_permitted). A device is off after its lease.
+
+        `rollback_time` is the Unix time of the last rollback, or 0.
+        """
         rows = self._extend_rows(int(agent_indexes.max(initial=0)) + 1)[agent_indexes]
         ages = time.time() - rows["unix_time"]
         rows["activity"][(ages > LEASE_SECONDS) & (rows["release"] >= _FIRST_LEASE_RELEASE)] = (
             DeviceActivity.OFF
         )
-        return rows, ages * time_scale < _ONLINE_SECONDS
+        is_permitted = rows["activity"] >= PERMISSION_FLAG
+        rows["activity"] %= PERMISSION_FLAG
+        lacks_rollback = (rows["unix_time"] > 0) & (rows["unix_time"] < rollback_time)
+        rows["activity"][lacks_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
+            DeviceActivity.OLDER_VERSION
+        )
+        return rows, ages * time_scale < _ONLINE_SECONDS, lacks_rollback, is_permitted
 
-    def add_reports(self, devices: list[DeviceRecord], time_scale: float) -> list[DeviceRecord]:
-        rows, is_online = self.read_rows(np.array([d.agent_index for d in devices], np.int64), time_scale)
+    def add_reports(
+        self, devices: list[DeviceRecord], time_scale: float, rollback_time: float = 0.0
+    ) -> list[DeviceRecord]:
+        agent_indexes = np.array([device.agent_index for device in devices], np.int64)
+        columns = [column.tolist() for column in self.read_rows(agent_indexes, time_scale, rollback_time)]
         return [
             msgspec.structs.replace(
                 device,
                 release=format_release(release),
                 activity=DeviceActivity(activity).name.lower(),
                 last_fetch_time=format_time(unix_time),
-                is_online=is_device_online,
+                is_online=is_online,
+                lacks_rollback=lacks_rollback,
+                is_permitted=is_permitted,
             )
             if unix_time
             else device
-            for device, (unix_time, release, activity, _), is_device_online in zip(
-                devices, rows.tolist(), is_online.tolist(), strict=True
+            for device, (unix_time, release, activity, _), is_online, lacks_rollback, is_permitted in zip(
+                devices, *columns, strict=True
             )
         ]
 
-    def list_faults(self) -> dict[int, ReportedFault]:
-        """Return, by agent index, the devices whose newest report is a fault."""
+    def list_faults(self, max_age_seconds: float = math.inf) -> dict[int, ReportedFault]:
+        """Return, by agent index, the devices whose newest report is a fault within `max_age_seconds`."""
+        is_recent = self._rows["unix_time"] >= time.time() - max_age_seconds
         return {
             index: ReportedFault(DeviceFault(row["fault"]).name.lower(), float(row["unix_time"]))
-            for index in np.flatnonzero(self._rows["fault"]).tolist()
+            for index in np.flatnonzero(is_recent & (self._rows["fault"] > 0)).tolist()
             for row in [self._rows[index]]
         }
+
+    def list_online(self, enrolled_count: int, time_scale: float) -> list[int]:
+        agent_indexes = np.arange(1, enrolled_count + 1)
+        return list(agent_indexes[self.read_rows(agent_indexes, time_scale, 0.0)[1]].tolist())
 
     def list_expired(self, enrolled_count: int) -> list[int]:
         """Return the agent indexes without a fetch for longer than a lease."""

@@ -14,7 +14,7 @@ from fleetgrad.server.admin.monitoring.round_statistics import StatisticsSnapsho
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
 
-OUTCOMES = ("applied", "filtered", "stale", "superseded", "quarantined")
+OUTCOMES = ("applied", "filtered", "stale", "superseded", "quarantined", "malformed")
 
 Samples = Iterable[tuple[Iterable[str], float]]
 
@@ -144,6 +144,9 @@ class ReplicaMetrics(Collector):
         yield _create_gauge("rollout_agents", "Devices that may act on the policy.", rollout.acting_count)
         yield _create_gauge(
             "unstopped_agents", "Devices that act outside the rollout.", rollout.unstopped_count
+        )
+        yield _create_gauge(
+            "rolled_back_agents", "Acting devices that lack the last rollback.", rollout.rolled_back_count
         )
         yield _create_family(
             GaugeMetricFamily,

@@ -80,7 +80,7 @@ class Monitor:
         self._log = log
         self._collector = collector
         self._evaluator = ReturnEvaluator(config.archive_path)
-        self._statistics = RoundStatistics()
+        self._statistics = RoundStatistics(follower.state.round_index)
         self._statistics_lock = asyncio.Lock()
         self._reports = reports
         self._census = RolloutCensus(reports)
@@ -131,9 +131,15 @@ class Monitor:
         async with self._events_lock:
             return await self._reader.run_query(self._events.update_events)
 
+    async def find_rollback_time(self) -> float:
+        """Return the Unix time of the last rollback or restore, or 0."""
+        events = await self._update_events()
+        return next((event.unix_time for event in events if event.action == "rollback"), 0.0)
+
     async def _update_census(self) -> None:
         await self._reports.collect_reports()
-        self._rollout = await self._reader.run_query(self._census.update_summary)
+        rollback_time = await self.find_rollback_time()
+        self._rollout = await self._reader.run_query(self._census.update_summary, rollback_time)
 
     async def _summarize_rollout(self) -> RolloutSummary | None:
         """Return the previous summary, if any, while a large fleet's census would make a scrape time out."""

@@ -24,7 +24,8 @@ from fleetgrad.server.admin.monitoring.round_statistics import (
 )
 from fleetgrad.storage.archive import Archive
 
-_ACTING_ACTIVITIES = ("latest_version", "older_version")
+_INCONCLUSIVE_ACTIVITIES = ("off", "unknown")
+"""Any other activity implies a permission to act."""
 _DUTY_CYCLE = 0.1
 _MAX_RELEASE_COUNT = 20
 """A hostile device can state any release, and must not multiply the metrics' series."""
@@ -36,14 +37,23 @@ class DeviceKind(NamedTuple):
     release: str | None
     activity: str
     is_online: bool
+    lacks_rollback: bool = False
+    is_permitted: bool = False
+    is_revoked: bool = False
 
     @property
     def may_act(self) -> bool:
         return self.is_in_rollout or self.release == documents.UNREPORTED_RELEASE
 
     @property
+    def can_act_offline(self) -> bool:
+        """True if the device needs no further reply in order to act."""
+        has_permission = self.is_permitted or self.activity not in _INCONCLUSIVE_ACTIVITIES
+        return has_permission or self.release == documents.UNREPORTED_RELEASE
+
+    @property
     def is_unstopped(self) -> bool:
-        return not self.is_in_rollout and (self.may_act or self.activity in _ACTING_ACTIVITIES)
+        return not self.is_in_rollout and self.can_act_offline
 
 
 def classify_device(rollout: Rollout | None, device: documents.DeviceRecord) -> DeviceKind:
@@ -51,14 +61,22 @@ def classify_device(rollout: Rollout | None, device: documents.DeviceRecord) -> 
         rollout, compute_agent_id(device.name), device.labels
     )
     return DeviceKind(
-        tuple(device.labels.items()), is_in_rollout, device.release, device.activity, device.is_online
+        tuple(device.labels.items()),
+        is_in_rollout,
+        device.release,
+        device.activity,
+        device.is_online,
+        device.lacks_rollback,
+        device.is_permitted,
+        device.is_revoked,
     )
 
 
 def _add_devices(counts: documents.DeviceCounts, kind: DeviceKind, device_count: int) -> None:
-    counts.device_count += device_count
+    counts.device_count += device_count * (not kind.is_revoked)
     counts.acting_count += device_count * kind.may_act
-    for activity_counts in (counts.activity_counts, counts.online_activity_counts)[: 1 + kind.is_online]:
+    is_current = kind.is_online and not (kind.lacks_rollback or kind.is_revoked)
+    for activity_counts in (counts.activity_counts, counts.online_activity_counts)[: 1 + is_current]:
         activity_counts[kind.activity] = activity_counts.get(kind.activity, 0) + device_count
 
 
@@ -73,6 +91,8 @@ def summarize_rollout(
     summary = documents.RolloutSummary(shares[""].fraction, 0, {}, list(shares.values()), [])
     release_counts = Counter[str]()
     for kind, device_count in device_counts.items():
+        if kind.is_revoked and not kind.is_unstopped:
+            continue
         share = shares[format_labels(find_share(rollout, dict(kind.labels)).labels)]
         for counts in (
             summary,
@@ -81,6 +101,7 @@ def summarize_rollout(
         ):
             _add_devices(counts, kind, device_count)
         summary.unstopped_count += device_count * kind.is_unstopped
+        summary.rolled_back_count += device_count * (kind.lacks_rollback and kind.can_act_offline)
         release_counts[kind.release or "unknown"] += device_count
     summary.release_counts = dict(release_counts.most_common(_MAX_RELEASE_COUNT))
     common_labels = sorted(labels, key=lambda label: (-labels[label].device_count, label))
@@ -95,8 +116,8 @@ class RolloutCensus:
         self._reports = reports
         self._head_index = 0
         self._label_sets: list[tuple[tuple[str, str], ...]] = []
-        self._devices: IntArray = np.empty((0, 3), np.int64)
-        """Rows of (agent_index, index of its label set, is_in_rollout), without revoked devices."""
+        self._devices: IntArray = np.empty((0, 4), np.int64)
+        """Rows of (agent_index, index of its label set, is_in_rollout, is_revoked)."""
         self._summary = summarize_rollout(None, {})
         self._next_update_time = 0.0
 
@@ -111,32 +132,34 @@ class RolloutCensus:
             labels = tuple(filter(kept_labels.__contains__, msgspec.json.decode(labels_json).items()))
             return label_sets.setdefault(labels, len(label_sets)), dict(labels)
 
-        def encode_device(labels_json: str, agent_index: int, agent_id: int) -> tuple[int, int, bool]:
+        def encode_device(
+            labels_json: str, agent_index: int, agent_id: int, is_revoked: bool
+        ) -> tuple[int, ...]:
             label_index, labels = decode_labels(labels_json)
-            return agent_index, label_index, may_device_act(rollout, agent_id, labels)
+            is_in_rollout = not is_revoked and may_device_act(rollout, agent_id, labels)
+            return agent_index, label_index, is_in_rollout, is_revoked
 
-        rows = archive.connection.execute(
-            "SELECT labels_json, agent_index, agent_id FROM agents WHERE NOT is_revoked"
-        )
-        self._devices = np.fromiter(starmap(encode_device, rows), np.dtype((np.int64, 3)))
+        rows = archive.connection.execute("SELECT labels_json, agent_index, agent_id, is_revoked FROM agents")
+        self._devices = np.fromiter(starmap(encode_device, rows), np.dtype((np.int64, 4)))
         self._label_sets = list(label_sets)
 
-    def _count_kinds(self, time_scale: float) -> dict[DeviceKind, int]:
-        agent_indexes, label_indexes, is_in_rollout = self._devices.T
-        rows, is_online = self._reports.read_rows(agent_indexes, time_scale)
-        columns = (label_indexes, is_in_rollout, rows["release"], rows["activity"], is_online)
-        shape = (len(self._label_sets) + 1, 2, 2**24, len(DeviceActivity), 2)
+    def _count_kinds(self, time_scale: float, rollback_time: float) -> dict[DeviceKind, int]:
+        agent_indexes, label_indexes, is_in_rollout, is_revoked = self._devices.T
+        rows, *flags = self._reports.read_rows(agent_indexes, time_scale, rollback_time)
+        columns = (label_indexes, is_in_rollout, rows["release"], rows["activity"], *flags, is_revoked)
+        shape = (len(self._label_sets) + 1, 2, 2**24, len(DeviceActivity), 2, 2, 2, 2)
         keys, counts = np.unique(np.ravel_multi_index(columns, shape), return_counts=True)
         device_counts = Counter[DeviceKind]()
         for fields, count in zip(
             np.transpose(np.unravel_index(keys, shape)).tolist(), counts.tolist(), strict=True
         ):
-            label_index, rollout_flag, release, activity, online_flag = fields
-            report = format_release(release), DeviceActivity(activity).name.lower(), bool(online_flag)
-            device_counts[DeviceKind(self._label_sets[label_index], bool(rollout_flag), *report)] += count
+            label_index, rollout_flag, release, activity, *other_flags = fields
+            report = format_release(release), DeviceActivity(activity).name.lower()
+            labels = self._label_sets[label_index]
+            device_counts[DeviceKind(labels, bool(rollout_flag), *report, *map(bool, other_flags))] += count
         return device_counts
 
-    def update_summary(self, archive: Archive) -> documents.RolloutSummary:
+    def update_summary(self, archive: Archive, rollback_time: float) -> documents.RolloutSummary:
         """A large fleet's summary is reused for a while, so that updates take at most `_DUTY_CYCLE`."""
         if time.monotonic() >= self._next_update_time:
             start_time = time.thread_time()
@@ -144,7 +167,8 @@ class RolloutCensus:
             if any(isinstance(entry.body, Enrolment | Revocation | Rollout) for entry in entries):
                 self._read_devices(archive)
             self._head_index, state = archive.head_index, archive.state
-            self._summary = summarize_rollout(state.rollout, self._count_kinds(state.config.time_scale))
+            device_counts = self._count_kinds(state.config.time_scale, rollback_time)
+            self._summary = summarize_rollout(state.rollout, device_counts)
             self._summary.labels = [
                 x for x in self._summary.labels if x.device_count >= MIN_DEVICES_PER_LABEL
             ]

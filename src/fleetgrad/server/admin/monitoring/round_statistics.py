@@ -50,7 +50,8 @@ def count_common_labels(archive: Archive) -> dict[Label, int]:
 class RoundStatistics:
     """Not thread-safe: the caller serializes `update_snapshot`."""
 
-    def __init__(self) -> None:
+    def __init__(self, first_counted_round: int = 0) -> None:
+        """The totals omit rounds before `first_counted_round`, which an earlier process has exported."""
         self._recent: deque[tuple[RoundSummary, LabelOutcomes]] = deque(maxlen=RECENT_ROUND_COUNT)
         self._outcome_totals: Counter[str] = Counter()
         self._label_outcome_totals: LabelOutcomes = Counter()
@@ -59,7 +60,7 @@ class RoundStatistics:
         self._next_census_time = 0.0
         self._exclusions = (0, 0)
         """(revoked_count, quarantine_index) when `_recent` was summarized."""
-        self._counted_round_count = 0
+        self._counted_round_count = first_counted_round
 
     def _update_census(self, archive: Archive) -> None:
         """Choose the labels to report. This scans all devices, so it runs only after an admin entry."""

@@ -148,6 +148,7 @@ def list_suspects(
     query: api.ListSuspects,
     faults: Mapping[int, ReportedFault],
     expired_indexes: Sequence[int] = (),
+    online_indexes: Sequence[int] = (),
 ) -> documents.Suspects:
     """`faults` has the devices' own reports, by agent index. `expired_indexes` have not fetched for a lease.
 
@@ -160,8 +161,10 @@ def list_suspects(
     history = _RecentTotals(archive, query.hours, is_admitted)
     scores = history.scores
     faults = {index: faults[index] for index in sorted(faults) if index < len(scores) and is_enrolled[index]}
+    faulty = [index for index, fault in faults.items() if fault.reason != _HARM_REASON]
+    harmed = [index for index, fault in faults.items() if fault.reason == _HARM_REASON]
     is_faulty = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
-    is_faulty[[index for index, fault in faults.items() if fault.reason != _HARM_REASON]] = True
+    is_faulty[faulty] = True
     scores[is_faulty] = np.maximum(scores[is_faulty], SUSPECT_SCORE)
     ranked = _select_highest(scores, is_admitted & np.isfinite(scores), query.max_count)
     ranked += _select_highest(
@@ -169,10 +172,18 @@ def list_suspects(
     )
     is_silent = is_enrolled & history.is_silent
     if 0 < 2 * archive.state.active_count < is_enrolled.sum():  # In this fleet, it is normal to be offline.
-        is_silent &= np.isin(agent_indexes, expired_indexes)
+        is_silent &= np.isin(agent_indexes, [*expired_indexes, *online_indexes]) | (
+            history.submission_counts > 0
+        )
     silent = _select_highest(history.submission_counts, is_silent, query.max_count)
-    faulty = list(islice(faults, query.max_count))
-    records = archive.agents.find_agents("agent_index", list({*ranked, *silent, *faulty}))
+    listed_indexes = {*ranked, *silent, *faulty[: query.max_count], *harmed[: query.max_count]}
+    records = archive.agents.find_agents("agent_index", list(listed_indexes))
+
+    def describe_faults(indexes: list[int]) -> list[documents.SensorFault]:
+        return [
+            documents.SensorFault(records[i].name, faults[i].reason, format_time(faults[i].unix_time))
+            for i in indexes[: query.max_count]
+        ]
 
     def describe_suspect(index: int) -> documents.Suspect:
         reports = [f"reports {faults[index].reason}"] if index in faults else []
@@ -190,13 +201,12 @@ def list_suspects(
     return documents.Suspects(
         round_count=history.round_count,
         suspect_count=int((is_admitted & (scores >= SUSPECT_SCORE)).sum()),
-        sensor_fault_count=len(faults),
+        sensor_fault_count=len(faulty),
         silent_count=int(is_silent.sum()),
         agents=list(map(describe_suspect, ranked)),
-        sensor_faults=[
-            documents.SensorFault(records[i].name, faults[i].reason, format_time(faults[i].unix_time))
-            for i in faulty
-        ],
+        sensor_faults=describe_faults(faulty),
+        underperforming_count=len(harmed),
+        underperforming=describe_faults(harmed),
         silent=[
             documents.SilentDevice(records[i].name, _find_last_submission_time(archive, i)) for i in silent
         ],

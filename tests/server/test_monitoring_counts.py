@@ -1,0 +1,98 @@
+"""The device and submission counts behind the dashboard and the metrics."""
+
+import time
+
+import pytest
+
+from fleetgrad.coordinator.entries import Revocation, Rollout
+from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceReport, Fetch, OutcomeCode
+from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
+from fleetgrad.server.admin.monitoring.metrics import OUTCOMES
+from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
+from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
+from fleetgrad.server.admin.queries.log_queries import format_outcome
+from fleetgrad.server.gateway.peer_api import encode_reports
+from tests.coordinator.harness import Coordinator
+
+
+class ReportingFleet:
+    """Two devices in the rollout, whose last fetch stated `activity`, `age_seconds` ago."""
+
+    def __init__(self, directory, activity=DeviceActivity.LATEST_VERSION, age_seconds=60):
+        self.coordinator = Coordinator(agent_count=2)
+        self.reports = DeviceReports(directory / "reports", [], None)
+        self.set_rollout(1.0)
+        for client in self.coordinator.clients:
+            client.request(fetch=Fetch(0), report=DeviceReport(activity, (0, 6, 0)))
+        self.collect_reports(0, age_seconds)
+
+    def set_rollout(self, fraction):
+        rollout = self.coordinator.state.rollout
+        self.coordinator.commit(Rollout(rollout.key if rollout else bytes(16), fraction))
+
+    def collect_reports(self, gateway_index, age_seconds=0):
+        sessions = list(self.coordinator.gateways[gateway_index].list_sessions())
+        data = encode_reports(sessions, max(session.report_time for session in sessions), 1.0, 1000.0, True)
+        self.reports.add_records(data, time.time() - age_seconds)
+
+    def summarize_devices(self, rollback_time=0.0):
+        return RolloutCensus(self.reports).update_summary(self.coordinator.archive, rollback_time)
+
+
+@pytest.mark.parametrize("sends_fetch", [False, True])
+def test_revoked_device_is_unstopped_until_a_gateway_tells_it(tmp_path, sends_fetch):
+    fleet = ReportingFleet(tmp_path)
+    fleet.coordinator.commit(Revocation([1, 2]))
+    summary = fleet.summarize_devices()
+    assert (summary.device_count, summary.unstopped_count) == (0, 2)
+    client = fleet.coordinator.clients[0]
+    if sends_fetch:
+        client.request(1, fetch=Fetch(0), report=DeviceReport(DeviceActivity.LATEST_VERSION, (0, 6, 0)))
+    else:
+        assert client.submit(client.create_submission(), 1).code == OutcomeCode.REVOKED
+    fleet.collect_reports(1)
+    summary = fleet.summarize_devices()
+    assert (summary.unstopped_count, summary.activity_counts) == (1, {"latest_version": 1})
+
+
+def test_revoked_device_is_stopped_after_its_lease(tmp_path):
+    fleet = ReportingFleet(tmp_path, age_seconds=LEASE_SECONDS + 1)
+    fleet.coordinator.commit(Revocation([1, 2]))
+    summary = fleet.summarize_devices()
+    assert (summary.unstopped_count, summary.activity_counts) == (0, {})
+
+
+@pytest.mark.parametrize("activity", DeviceActivity)
+def test_offline_device_that_holds_a_permission_is_unstopped(tmp_path, activity):
+    fleet = ReportingFleet(tmp_path, activity)
+    fleet.set_rollout(0.0)
+    assert fleet.summarize_devices().unstopped_count == 2
+    report = DeviceReport(DeviceActivity.OFF, (0, 6, 0))
+    fleet.coordinator.clients[0].request(1, fetch=Fetch(0), report=report)
+    fleet.collect_reports(1)
+    assert fleet.summarize_devices().unstopped_count == 1
+
+
+def test_device_without_a_fetch_since_the_rollback_is_not_on_the_latest_version(tmp_path):
+    fleet = ReportingFleet(tmp_path, age_seconds=600)
+    report = DeviceReport(DeviceActivity.LATEST_VERSION, (0, 6, 0))
+    fleet.coordinator.clients[0].request(1, fetch=Fetch(0), report=report)
+    fleet.collect_reports(1)
+    summary = fleet.summarize_devices(rollback_time=time.time() - 300)
+    assert summary.activity_counts == {"latest_version": 1, "older_version": 1}
+    assert (summary.rolled_back_count, summary.online_activity_counts) == (1, {"latest_version": 1})
+
+
+def test_metrics_have_every_outcome_that_a_round_can_commit():
+    gateway_codes = {OutcomeCode.CONFLICT, OutcomeCode.REVOKED}
+    codes = {code for code in OutcomeCode if code.is_terminal} - gateway_codes
+    assert set(OUTCOMES) == {"quarantined", *map(format_outcome, codes)}
+
+
+def test_restarted_process_does_not_count_earlier_rounds_again():
+    coordinator = Coordinator()
+    coordinator.commit_versions(2)
+    statistics = RoundStatistics(coordinator.state.round_index)
+    coordinator.commit_versions(1)
+    snapshot = statistics.update_snapshot(coordinator.archive)
+    assert (len(snapshot.rounds), snapshot.outcome_totals) == (3, snapshot.rounds[-1].outcome_counts)
