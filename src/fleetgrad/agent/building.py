@@ -36,7 +36,7 @@ from fleetgrad.estimation.day_records import (
     DayRecord,
     create_days,
     estimate_override_weight,
-    stack_values,
+    stack_midnight_temperatures,
 )
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.estimation.outcome_check import is_underperforming
@@ -168,6 +168,7 @@ class BuildingController:
                 today = None if time is None else self._records.open_day(time, state)
                 hour = state.estimate_hour(convert_hour(hour))
                 arrays, outdoor_temperature = _convert_checked_plan(plan, hour, readings)
+                readings = readings._replace(outdoor_temperature=outdoor_temperature)
                 state.advance_clock(time, today is not None, hour, outdoor_temperature)
                 if plan is None or today is None:
                     faults.append(DeviceFault.INVALID_CLOCK)
@@ -249,12 +250,11 @@ class BuildingController:
             self._model_fault = DeviceFault.UNDERPERFORMING
         if len(records) > 1:
             self._records.save_day(records[-2])
-        temperatures = stack_values(records, "start_temperatures")[0]
         self.task = OwnBuildingTask(
             self._nameplate,
             models,
             create_days(records),
-            temperatures,
+            stack_midnight_temperatures(records),
             Reward(),
             self._basis.spec.observation_size,
         )

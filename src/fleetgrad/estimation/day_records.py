@@ -8,7 +8,14 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_inputs import PLAN_RANGES, Readings
-from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, Events, Weather, select_heating_days
+from fleetgrad.estimation.building_model.days import (
+    HOUR_COUNT,
+    Days,
+    Events,
+    Weather,
+    select_cold_days,
+    select_heating_days,
+)
 from fleetgrad.estimation.building_model.fitting import BuildingLog
 from fleetgrad.estimation.building_model.observations import Observer
 from fleetgrad.estimation.building_model.population import Nameplate
@@ -19,6 +26,7 @@ from fleetgrad.protocol.messages import DeviceFault
 DISABLED_SETPOINT = 100.0
 """In °C. The log has this cooling setpoint, or its negative for heating, while the switch excludes it."""
 _MAX_FILLED_HOUR_COUNT = 3
+_MAX_HOURLY_CHANGE = 5.0  # K indoors
 _TYPICAL_OVERRIDE_RATE = 0.1  # per day
 _TYPICAL_IRRADIANCE = 0.16  # kW/m², as a mean over 24 hours
 
@@ -160,6 +168,12 @@ def stack_values(records: Sequence[DayRecord], name: str) -> FloatArray:
     return np.stack([np.array(getattr(record, name), np.float64) for record in records], axis=-1)
 
 
+def stack_midnight_temperatures(records: Sequence[DayRecord]) -> FloatArray:
+    """Return each day's first indoor temperature, or NaN if the following reading contradicts it."""
+    first, second = stack_values(records, "start_temperatures")[:2]
+    return np.where(np.abs(first - second) > _MAX_HOURLY_CHANGE, np.nan, first)
+
+
 def estimate_override_weight(records: Sequence[DayRecord]) -> float:
     """Return how often the occupant took control, over a typical rate, which has the weight of one day."""
     is_policy, setpoints = (stack_values(records, name).T.ravel() for name in ("is_policy", "setpoints"))
@@ -185,12 +199,14 @@ def create_days(records: Sequence[DayRecord]) -> Days:
 def create_log(nameplate: Nameplate, records: Sequence[DayRecord]) -> BuildingLog:
     gaps = np.array([np.nan if record.fault else 0.0 for record in records])
     heating_setpoints = np.stack([_fill_gaps(record.heating_setpoints) for record in records], axis=-1)
+    days, has_heating = create_days(records), nameplate.heating_capacity is not None
     return BuildingLog(
-        days=create_days(records),
+        days=days,
         setpoints=np.stack([_fill_gaps(record.setpoints) for record in records], axis=-1),
         indoor_temperatures=stack_values(records, "end_temperatures") + gaps,
         cooling=stack_values(records, "load_ratios") * nameplate.reference_capacity + gaps,
         power=stack_values(records, "power"),
         heating_setpoints=np.nan_to_num(heating_setpoints, nan=-np.inf),
         second_stage=stack_values(records, "second_stage"),
+        has_unmeasured_heating=None if has_heating else select_cold_days(nameplate, days.weather),
     )

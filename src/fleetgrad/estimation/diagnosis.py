@@ -17,6 +17,7 @@ from fleetgrad.estimation.building_model.fitting import (
     FittedModels,
     create_nameplate_models,
     create_prior_covariance,
+    fit_carnot_fraction,
     fit_models,
 )
 from fleetgrad.estimation.building_model.population import Nameplate
@@ -73,12 +74,14 @@ def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int
     outputs = np.array([loads, -loads])
 
     should_vary = np.ptp(predicted, axis=1) > _MIN_VARYING_RANGE * _STDS
-    if not loads.any():  # idle equipment is suspect only while the thermostat calls for it
-        is_calling = (deficits > -_CALL_MARGIN).any(axis=0)
-        should_vary[1] = (is_calling & (np.abs(predicted[1]) > _MIN_CALL_LOAD_RATIO)).sum() >= _MIN_CALL_COUNT
+    is_calling = (deficits > -_CALL_MARGIN).any(axis=0)
+    can_persist = [True, True]
+    if np.abs(loads).max() < _IDLE_LOAD_RATIO:  # idle equipment is suspect only while it is called for
+        call_count = (is_calling & (np.abs(predicted[1]) > _MIN_CALL_LOAD_RATIO)).sum()
+        should_vary[1], can_persist[1] = call_count >= _MIN_CALL_COUNT, call_count > 0
     is_constant = np.ptp(measured, axis=1) < _MAX_CONSTANT_RANGE * _STDS
     for index, fault in enumerate((DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)):
-        if is_constant[index] and (should_vary[index] or previous_fault == fault):
+        if is_constant[index] and (should_vary[index] or (previous_fault == fault and can_persist[index])):
             return fault
     is_wrong = is_wrong_output(deficits, outputs, np.array([[False], [True]]))
     contradictions = np.minimum(np.fmax.reduce(np.abs(deficits) * is_wrong), np.abs(errors[0]))
@@ -89,23 +92,34 @@ def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int
     return DeviceFault.IMPLAUSIBLE_MODEL if is_contradicted else DeviceFault.NONE
 
 
-def fit_and_diagnose(nameplate: Nameplate, records: Sequence[DayRecord]) -> Diagnosis:
-    """Fit the finished days in `records`. Sets the last record's `fault`."""
+def _fit_records(nameplate: Nameplate, records: Sequence[DayRecord]) -> Diagnosis:
+    """The result's `fault` judges only the parameters."""
     prior = create_nameplate_models(nameplate)
     if not records:
         return Diagnosis(prior, DeviceFault.NONE, np.empty((2, HOUR_COUNT, 0)))
     models, errors = fit_models(nameplate, create_log(nameplate, records), _ITERATION_COUNT)
     errors = (errors[0] * _STDS[:, None]).reshape(2, -1, HOUR_COUNT).swapaxes(1, 2)
-    *earlier, last = records
-    if last.fault is None:
-        last.fault = _diagnose_day(last, errors[..., -1], earlier[-1].fault if earlier else None)
-        if last.fault:
-            return fit_and_diagnose(nameplate, records)
     distances = (
         np.abs(models.log_parameters - prior.log_parameters)[:, 0]
         / create_prior_covariance(nameplate).diagonal() ** 0.5
     )
-    is_plausible = distances.max() <= _MAX_PRIOR_DISTANCE and models.carnot_fraction[0] < 1
-    return Diagnosis(
-        models, DeviceFault(last.fault or (0 if is_plausible else DeviceFault.IMPLAUSIBLE_MODEL)), errors
-    )
+    is_plausible = distances.max() <= _MAX_PRIOR_DISTANCE
+    return Diagnosis(models, DeviceFault.NONE if is_plausible else DeviceFault.IMPLAUSIBLE_MODEL, errors)
+
+
+def fit_and_diagnose(nameplate: Nameplate, records: Sequence[DayRecord]) -> Diagnosis:
+    """Fit the finished days in `records`. Sets the last record's `fault`."""
+    diagnosis = _fit_records(nameplate, records)
+    if not records:
+        return diagnosis
+    *earlier, last = records
+    if last.fault is None:
+        last.fault = _diagnose_day(last, diagnosis.errors[..., -1], earlier[-1].fault if earlier else None)
+        if not last.fault and (
+            fit_carnot_fraction(nameplate, create_log(nameplate, [last]), keeps_outliers=True).item() >= 1
+            or (diagnosis.fault and not _fit_records(nameplate, earlier).fault)
+        ):
+            last.fault = DeviceFault.IMPLAUSIBLE_MODEL
+        if last.fault:
+            diagnosis = _fit_records(nameplate, records)
+    return diagnosis._replace(fault=DeviceFault(last.fault or diagnosis.fault))

@@ -32,7 +32,8 @@ def _exceeds_prediction(values: FloatArray, is_policy: FloatArray, tolerance: fl
     errors, predicted = values[0] - values[1], values[1]
     is_treated, is_control = (np.isfinite(errors) & (is_policy == flag) for flag in (1, 0))
     bias = max(errors[is_control].mean(), 0) if is_control.sum() >= _MIN_CONTROL_HOUR_COUNT else 0
-    excess = np.where(is_treated, errors - bias - _RELATIVE_TOLERANCE * predicted, 0).sum(axis=0)
+    hourly_excess = np.where(is_treated, errors - bias - _RELATIVE_TOLERANCE * predicted, 0)
+    excess = np.minimum(hourly_excess, tolerance).sum(axis=0)  # one reading alone fails no policy
     totals = np.minimum(excess / tolerance, _MAX_DAY_EXCESS)[::-1].cumsum()
     return bool((totals > np.sqrt(1 + np.arange(len(totals)))).any())
 

@@ -46,9 +46,12 @@ class Days:
 
 
 def select_heating_days(nameplate: Nameplate, forecast: Weather) -> BoolArray | None:
-    """Mark the days whose heat loss exceeds typical internal and solar gains. None without heating."""
-    if nameplate.heating_capacity is None:
-        return None
+    """Mark the days whose mode is heating. None without heating."""
+    return None if nameplate.heating_capacity is None else select_cold_days(nameplate, forecast)
+
+
+def select_cold_days(nameplate: Nameplate, forecast: Weather) -> BoolArray:
+    """Mark the days whose heat loss exceeds typical internal and solar gains."""
     difference = nameplate.preferred_temperature - forecast.temperature.mean(axis=0)
     gains = nameplate.floor_area * (_TYPICAL_GAIN + _TYPICAL_APERTURE * forecast.irradiance.mean(axis=0))
     is_heating: BoolArray = nameplate.estimated_heat_loss * difference > gains

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, select_heating_days
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.estimation.building_model.days import HOUR_COUNT, Days, select_cold_days
 from fleetgrad.estimation.building_model.home_thermal import create_model
 from fleetgrad.estimation.building_model.population import BuildingParameters, HomeParameters, Nameplate
 from fleetgrad.estimation.building_model.thermal import (
@@ -39,6 +39,8 @@ _OUTLIER_RESIDUAL = 2.0
 """In standard deviations. Huber's loss is linear beyond it."""
 _WARM_UP_HOURS = 6
 _MAX_METERED_HEATING_RATIO = 0.8
+_MAX_POWER_RATIO, _MAX_AUXILIARY_POWER_SHARE = 3.0, 0.25
+"""A plausible hour's power is at most this multiple of the nominal one, plus this share of the rated one."""
 _MAX_STEP = 0.5
 _DIFFERENCE_STEP = 1e-5
 
@@ -55,6 +57,8 @@ class BuildingLog:
     power: FloatArray  # kW of electricity
     heating_setpoints: FloatArray | None = None
     second_stage: FloatArray | None = None  # kW of heat from the resistance heater or the furnace
+    has_unmeasured_heating: BoolArray | None = None
+    """By row. Such a day is left out, and the model does not predict the state in which it ends."""
 
 
 class FittedModels(NamedTuple):
@@ -155,11 +159,14 @@ class _Replay:
         rows = np.tile(np.arange(row_count), variant_count)
         self._building_indexes = rows // day_count
         self._is_first_day = rows % day_count == 0
-        self._previous_rows = rows - ~self._is_first_day
         self._nameplate, self._log = select_rows(nameplate, self._building_indexes), select_rows(log, rows)
         self._measurements = np.array([self._log.indoor_temperatures, self._log.cooling])
+        if (is_excluded := self._log.has_unmeasured_heating) is not None:
+            self._measurements[..., is_excluded] = np.nan
+            self._is_first_day |= np.roll(is_excluded, 1)
+        self._previous_rows = rows - ~self._is_first_day
         if nameplate.is_home:  # a home that only cools has some other heating, which is not measured
-            is_cold = select_heating_days(self._nameplate, self._log.days.weather)
+            is_cold = select_cold_days(self._nameplate, self._log.days.weather)
             self._measurements[..., (self._nameplate.total_heating_capacity == 0) & is_cold] = np.nan
         self._start_state = np.array([self._nameplate.preferred_temperature + 1.5] * 2)
 
@@ -184,8 +191,11 @@ class _Replay:
         return by_day.transpose(2, 3, 0, 4, 1).reshape(variant_count, self._building_count, 2, -1)
 
 
-def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
-    """Match the metered energy. The nominal value has the weight of an hour at full load."""
+def fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog, keeps_outliers: bool = False) -> FloatArray:
+    """Match the metered energy. The nominal value has the weight of an hour at full load.
+
+    An outlier is an hour whose power is far above the nominal one, or below that of the Carnot limit.
+    """
     building_count = len(nameplate.floor_area)
     daily = select_rows(nameplate, np.arange(building_count).repeat(log.power.shape[1] // building_count))
     model = create_model(create_nameplate_models(daily).create_parameters(daily), log.days)
@@ -195,6 +205,9 @@ def _fit_carnot_fraction(nameplate: Nameplate, log: BuildingLog) -> FloatArray:
     if log.second_stage is not None:
         powers[:, log.second_stage > 0] = 0
     powers[:, np.isnan(powers).any(axis=0)] = 0
+    if not keeps_outliers:
+        max_powers = _MAX_POWER_RATIO * powers[0] + _MAX_AUXILIARY_POWER_SHARE * daily.reference_capacity / 3
+        powers[:, (powers[1] > max_powers) | (powers[1] < NOMINAL_CARNOT_FRACTION * powers[0])] = 0
     hourly_powers = np.ascontiguousarray(powers.swapaxes(1, 2)).reshape(2, building_count, -1)
     nominal, metered = hourly_powers.sum(axis=2) + nameplate.reference_capacity / 3
     fractions: FloatArray = NOMINAL_CARNOT_FRACTION * nominal / metered
@@ -221,7 +234,7 @@ def fit_models(
     """
     prior = create_nameplate_models(nameplate)
     size, precision = len(prior.log_parameters), np.linalg.inv(create_prior_covariance(nameplate))
-    models = FittedModels(prior.log_parameters.copy(), _fit_carnot_fraction(nameplate, log))
+    models = FittedModels(prior.log_parameters.copy(), fit_carnot_fraction(nameplate, log))
     replay, offsets = _Replay(nameplate, log, size + 1), _DIFFERENCE_STEP * np.eye(size, size + 1, 1)
     for _ in range(iteration_count):
         errors = replay.compute_errors(models, offsets)

@@ -1,0 +1,46 @@
+"""Open bugs of the building controller and of `Actor`'s checks."""
+
+import numpy as np
+import pytest
+
+from fleetgrad.agent.return_check import ReturnCheck
+from tests.agent.test_building_controller import Site
+from tests.envs.test_homes import create_winter_problem
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded-21: a sensor offset of 1 K is missed")
+def test_sensor_offset_of_one_kelvin_is_reported(tmp_path):
+    site = Site(tmp_path)
+    site.run_days(None, 3)
+    read_sensors = site.building.read_sensors
+
+    def read_offset_sensors(hour):
+        readings = read_sensors(hour)
+        return readings._replace(indoor_temperature=readings.indoor_temperature + 1)
+
+    site.building.read_sensors = read_offset_sensors
+    site.run_days(None, 3)
+    assert site.controller.fault
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded-21: gradual harm starts no trial")
+def test_gradual_harm_starts_a_trial():
+    check, rng, permissions = ReturnCheck(), np.random.default_rng(0), []
+    for mean_return in np.linspace(-1, -10, 365):
+        check.record_episode(rng.normal(mean_return, 0.3))
+        permissions.append(check.allows_policy)
+    assert not all(permissions)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-22: the limit trusts the stated droop"
+)
+def test_limited_recovery_starts_no_resistance_heater_whatever_the_real_droop():
+    problem = create_winter_problem("simulator", day=93)
+    nameplate, model = problem.buildings.nameplate, problem.model
+    state = problem.run_schedule(np.full((24, 1), 0.4))[3].state
+    has_reserve = -model.compute_steady_cooling(state[0])[4] < 0.7 * model.heater.heat_pump_limit[4]
+    rows = nameplate.has_staged_backup & has_reserve & problem.days.is_heating
+    cooling_setpoints, heating_setpoints = problem.choose_setpoints(state, np.array([-0.2]))
+    _, (_, _, second_stage) = model.run_hour(4, state, cooling_setpoints + 9, heating_setpoints)
+    assert second_stage[rows].max() == 0
