@@ -61,3 +61,16 @@ def test_invalid_output_path_leaves_no_file(name, message, tmp_path):
     with pytest.raises(InputError, match=message):
         export_policy(*create_policy(), tmp_path / name)
     assert not list(tmp_path.iterdir())
+
+
+def test_initial_weights_are_verified_like_any_export(tmp_path):
+    task, spec, parameters = create_policy("CartPole-v1")
+    export_policy(task, spec, parameters, path := tmp_path / "policy.safetensors")
+    config = PolicyConfig(hidden_sizes=(16, 8), initial_weights=str(path))
+    np.testing.assert_array_equal(create_basis(config, task).initial_parameters, parameters)
+    with pytest.raises(InputError, match="records observations="):
+        create_basis(config, create_policy("CartPole-v1", observation_scale=(1.0,) * 4)[0])
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 0x80]))
+    with pytest.raises(InputError, match="records checksum="):
+        create_basis(config, task)

@@ -180,7 +180,7 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
         "",
         current.config.policy.initial_weights,
     ):
-        basis = create_basis(config.policy, task)
+        basis = create_basis(config.policy, task, verifies_export=False)  # the committed digest decides
         if basis.spec.initial_weights_digest != spec.initial_weights_digest:
             raise InputError(
                 f"initial_weights={config.policy.initial_weights!r} has digest "

@@ -7,6 +7,7 @@ from typing import TypeVar
 from fleetgrad.config.learning import MAX_BLOCK_COUNT, LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.config.weights_file import read_parameters
+from fleetgrad.envs.exported_weights import verify_export
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.interface import IncrementalLearner
@@ -66,11 +67,13 @@ def _create_spec(policy_config: PolicyConfig, task: Task) -> PolicySpec:
     return spec if policy_config.block_count else replace(spec, block_count=choose_block_count(spec))
 
 
-def create_basis(policy_config: PolicyConfig, task: Task) -> BlockBasis:
+def create_basis(policy_config: PolicyConfig, task: Task, *, verifies_export: bool = True) -> BlockBasis:
     spec = _create_spec(policy_config, task)
     if not policy_config.initial_weights:
         return BlockBasis(spec)
-    parameters = read_parameters(spec, Path(policy_config.initial_weights).expanduser())
+    parameters = read_parameters(spec, path := Path(policy_config.initial_weights).expanduser())
+    if verifies_export:
+        verify_export(task, spec, parameters, path)
     return BlockBasis(replace(spec, initial_weights_digest=compute_parameter_digest(parameters)), parameters)
 
 

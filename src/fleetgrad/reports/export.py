@@ -5,23 +5,15 @@ import json
 from collections.abc import Mapping
 from pathlib import Path
 
-from safetensors import safe_open
 from safetensors.numpy import save
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.weights_file import convert_to_tensors, read_parameters
 from fleetgrad.envs.description import describe_task
+from fleetgrad.envs.exported_weights import describe_parameters, verify_export
 from fleetgrad.envs.task import DescribedTask, Task
 from fleetgrad.errors import InputError
-from fleetgrad.policy.basis import compute_parameter_digest
-from fleetgrad.policy.heads import MEAN_LIMIT
 from fleetgrad.policy.spec import PolicySpec
-
-FORMAT_VERSION = "1"
-_OUTPUT_RULES = {
-    "continuous": f"clip({MEAN_LIMIT} * output / sqrt(1 + output^2), -1, 1)",
-    "discrete": "argmax(output)",
-}
 
 
 def _encode_observation_schema(task: Task | DescribedTask) -> list[dict[str, str | float]]:
@@ -41,14 +33,11 @@ def export_policy(
 
     `origin` is recorded as JSON, for example the version number and its hash.
     """
-    checksum, description = compute_parameter_digest(parameters), describe_task(task)
-    metadata = {
-        "fleetgrad_format_version": FORMAT_VERSION,
-        "checksum": checksum,
+    description = describe_task(task)
+    metadata = describe_parameters(spec, parameters) | {
         "spec": json.dumps(dataclasses.asdict(spec)),
         "observations": json.dumps(_encode_observation_schema(task)),
         "activation": "tanh",
-        "action_rule": _OUTPUT_RULES[spec.action_kind],
         "action_description": description.action_description,
         "origin": json.dumps(dict(origin or {})),
     }
@@ -70,26 +59,11 @@ def export_policy(
         partial_path.replace(path)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error
-    return checksum
+    return metadata["checksum"]
 
 
 def read_exported_parameters(task: Task, spec: PolicySpec, path: Path) -> FloatArray:
     """Read safetensors weights. If `export_policy` wrote them, verify the checksum and the observations."""
     parameters = read_parameters(spec, path)
-    with safe_open(path, "numpy") as file:
-        metadata = file.metadata() or {}
-    if "fleetgrad_format_version" not in metadata:
-        return parameters
-    expected_values = {
-        "fleetgrad_format_version": FORMAT_VERSION,
-        "checksum": compute_parameter_digest(parameters),
-        "observations": json.dumps(_encode_observation_schema(task)),
-        "action_rule": _OUTPUT_RULES[spec.action_kind],
-    }
-    for name, expected in expected_values.items():
-        if metadata.get(name) != expected:
-            raise InputError(
-                f"{path}: records {name}={metadata.get(name, '')[:200]!r}, but its weights and "
-                f"the scenario give {expected[:200]!r}"
-            )
+    verify_export(task, spec, parameters, path)
     return parameters
