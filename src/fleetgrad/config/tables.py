@@ -7,6 +7,7 @@ the header, empty rows and repeated headers. The encoding is UTF-8, with or with
 import csv
 import io
 import re
+import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
@@ -44,6 +45,8 @@ class Table:
     """The cells of the columns without a header."""
     title_rows: dict[int, dict[str, str]] = field(default_factory=dict)
     """By line number, each non-empty line above the header, as the cells that it would have as a row."""
+    short_rows: dict[int, list[str]] = field(default_factory=dict)
+    """By line number, the columns that a row ends before. Their cells are empty."""
 
     def refuse_rows_above_header(self, is_data_row: Callable[[dict[str, str]], bool]) -> None:
         """Sorting a file moves its header below some rows, which must not be skipped as a title."""
@@ -74,7 +77,7 @@ class Table:
 
 
 def normalize_name(text: str) -> str:
-    return re.sub(r"[\W_]+", "_", text.casefold()).strip("_")
+    return re.sub(r"[\W_]+", "_", unicodedata.normalize("NFC", text).casefold()).strip("_")
 
 
 @contextmanager
@@ -157,7 +160,7 @@ def read_table(path: Path, required_columns: Sequence[str], advice: str = "") ->
 
     # One flat list, because a list per row makes the garbage collector the bottleneck on large files.
     values: list[str] = []
-    line_numbers = []
+    line_numbers, short_rows = [], {}
     for line_number, row in split_rows(path, lines, header.delimiter, header_line + 1):
         if not key_spellings.isdisjoint(map(str.rstrip, row)):
             if list(map(normalize_name, row[:width])) == names[:width] and not "".join(row[width:]).strip():
@@ -172,9 +175,13 @@ def read_table(path: Path, required_columns: Sequence[str], advice: str = "") ->
                     f"{path}, line {line_number}: {len(row)} fields, but the header has {width}; "
                     f"quote any value that contains {header.delimiter!r}"
                 )
+            if len(row) < width:
+                short_rows[line_number] = names[len(row) : width]
             row = (row + [""] * width)[:width]
         values += row
         line_numbers.append(line_number)
     columns = {name: list(map(str.strip, values[index::width])) for index, name in enumerate(names) if name}
     unnamed = frozenset(cell for index in range(width) if not names[index] for cell in values[index::width])
-    return replace(header, columns=columns, line_numbers=line_numbers, unnamed_texts=unnamed)
+    return replace(
+        header, columns=columns, line_numbers=line_numbers, unnamed_texts=unnamed, short_rows=short_rows
+    )

@@ -61,6 +61,10 @@ def _get_label_columns(table: Table) -> dict[str, list[str]]:
 def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
     """Return (row_index, device) by name. A device without a key in the file has an empty one."""
     label_columns = _get_label_columns(table)
+    if texts := [text for text in map(str.strip, table.unnamed_texts) if text and not text.isdecimal()]:
+        raise InputError(
+            f"{table.path}: the column with the value {min(texts)!r} has no header; name it or delete it"
+        )
     for column in label_columns:
         if any(word in column for word in _SECRET_COLUMN_WORDS):
             raise InputError(f"{table.path}: column {column!r} would be stored as a label; remove it")
@@ -127,6 +131,9 @@ def enrol_from_file(
             if public_key != enrolled_key and not replaces_keys:
                 problem = f"{name!r} is enrolled with another key; pass --replace-keys to rotate it"
                 raise table.create_error(row_index, "public_key", problem)
+            for key in record.labels.keys() & table.short_rows.get(table.line_numbers[row_index], ()):
+                problem = f"the row ends before this column; to remove the label, add {table.delimiter!r}"
+                raise table.create_error(row_index, key, problem)
             labels = {k: v for k, v in record.labels.items() if k not in label_columns} | device.labels
             # An unchanged device is sent too: an interrupted run may have committed it without a receipt.
             changes.append(Device(name, public_key, labels))
