@@ -52,6 +52,8 @@ def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
         committed = client.read_job()
         fields = (committed.inputs or load_job(committed, spec).inputs).observation_schema.values()
         scenario = replace(scenario, environment=apply_scaling(scenario.environment, list(fields)))
+    elif scenario.environment.name == job.environment.name:  # evaluate with the reward that is trained
+        scenario = replace(scenario, environment=replace(scenario.environment, reward=job.environment.reward))
     policy = replace(scenario.policy, action_std=spec.action_std)  # replies bring the current value
     trainer = Trainer(replace(scenario, policy=policy, learning=job.learning, coordinator=job.coordinator))
     advice = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
