@@ -13,6 +13,7 @@ from fleetgrad.coordinator.entries import (
     Reconfiguration,
     Revocation,
     Rollback,
+    Rollout,
     Round,
     Step,
     encode_entry,
@@ -23,6 +24,7 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.checker import check_events
 from fleetgrad.simulation.history.events import (
+    PermissionChanged,
     PolicyInstalled,
     RecordedPart,
     RecordedSubmission,
@@ -30,6 +32,7 @@ from fleetgrad.simulation.history.events import (
     RequestSent,
 )
 from fleetgrad.simulation.history.files import ClientHistory, ReplicaLog
+from fleetgrad.simulation.history.findings import Promise
 
 MAX_VERSION_LAG = 2
 DIGEST, OTHER_DIGEST = b"a" * 8, b"b" * 8
@@ -82,7 +85,31 @@ def list_violations(events, *logs):
     return check_events([ClientHistory("test", "host", events)], replica_logs).list_violated_promises()
 
 
+def create_answer(time, may_act, agent="a"):
+    return [
+        RequestSent(time, agent, 1, 0, None, None, ()),
+        ReplyReceived(time + 1, agent, 1, MAX_VERSION_LAG, (), None, may_act),
+    ]
+
+
+PERMITTED = [*create_answer(0, True), PermissionChanged(1, "a", True)]
+STOPPED = PERMITTED + create_answer(100, False)
+LEASE_SECONDS = 96 * 3600
 CLIENT_CASES = {
+    "installation below a served version": (
+        [*create_fetch(0, 1, 5), PolicyInstalled(2, "a", 4, "")],
+        ["monotonic_versions"],
+    ),
+    "installation before a newer reply": ([PolicyInstalled(0, "a", 4, ""), *create_fetch(0, 0, 5)], []),
+    "prompt stop": ([*STOPPED, PermissionChanged(102, "a", False)], []),
+    "late stop": ([*STOPPED, PermissionChanged(200, "a", False)], ["permission_leased"]),
+    "stop that is obeyed only when repeated": (
+        [*STOPPED, ReplyReceived(200, "a", 1, 2, (), None, False), PermissionChanged(200, "a", False)],
+        ["permission_leased"],
+    ),
+    "prompt expiry": ([*PERMITTED, PermissionChanged(LEASE_SECONDS + 1, "a", False)], []),
+    "late expiry": ([*PERMITTED, PermissionChanged(LEASE_SECONDS + 60, "a", False)], ["permission_leased"]),
+    "start after the expiry": ([*PERMITTED, PermissionChanged(2 * LEASE_SECONDS, "a", False, True)], []),
     "read after a newer read": (create_fetch(0, 1, 5) + create_fetch(2, 3, 4, agent="b"), ["latest_version"]),
     "read concurrent with a newer read": (create_fetch(0, 2, 5) + create_fetch(1, 3, 4, agent="b"), []),
     "read after a newer acknowledgement": (
@@ -147,6 +174,17 @@ def test_client_history_violates_exactly_the_expected_promises(events, expected)
 FIRST_ROUND = create_round(0, 1, create_record())
 UNDECIDED = create_submission(0, PENDING)
 LOG_CASES = {
+    "stop that the log lost": (create_answer(0, False), [], ["permission_committed"]),
+    "permission after another agent's stop": (
+        create_answer(0, False) + create_answer(2, True, "b"),
+        [Rollout(b"key", 0.0)],
+        ["permission_committed"],
+    ),
+    "permission concurrent with another agent's stop": (
+        create_answer(0, False) + create_answer(0.5, True, "b"),
+        [Rollout(b"key", 0.0)],
+        [],
+    ),
     "valid": (create_submission(0, APPLIED, 1) + create_fetch(1, 2, 1), [FIRST_ROUND], []),
     "lost version": (create_fetch(0, 1, 2), [FIRST_ROUND], ["version_durable"]),
     "rewritten version": (create_fetch(0, 1, 1, digest=b"x"), [FIRST_ROUND], ["version_immutable"]),
@@ -223,3 +261,13 @@ def test_clock_skew_is_allowed_only_between_hosts(second_host, send_time, expect
         ClientHistory("second", second_host, create_fetch(send_time, 2, 4, agent="b")),
     ]
     assert check_events(histories, max_clock_skew_seconds=0.1).violation_count == expected_count
+
+
+def test_every_promise_has_a_violating_case():
+    cases = [*CLIENT_CASES.values(), *LOG_CASES.values()]
+    assert {promise for *_, expected in cases for promise in expected} == set(Promise)
+
+
+def test_first_event_of_a_file_is_a_start():
+    second = ClientHistory("second", "host", [PermissionChanged(2 * LEASE_SECONDS, "a", False)])
+    assert check_events([ClientHistory("first", "host", PERMITTED), second]).violation_count == 0

@@ -95,7 +95,7 @@ class Agent:
         """Follows the lease once a change is saved, so that no restart undoes a stop that was visible."""
         sync.set_permission(False)
         self._announced_permission = False
-        self._listener.record_permission(identity.name, False, now)
+        self._listener.record_start(identity.name, now)
 
     @property
     def policy(self) -> Policy | None:

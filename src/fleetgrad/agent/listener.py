@@ -17,5 +17,9 @@ class AgentListener:
     def record_policy(self, name: str, policy: Policy, now: float) -> None:
         """Called when a new version is installed."""
 
+    def record_start(self, name: str, now: float) -> None:
+        """Called at the agent's start, when it has no permission to act."""
+        self.record_permission(name, False, now)
+
     def record_permission(self, name: str, may_act: bool, now: float) -> None:
         """Called at the agent's start, and whenever it gains or loses permission to act."""

@@ -220,6 +220,9 @@ class Shard(AgentListener):
     def record_policy(self, name: str, policy: Policy, now: float) -> None:
         self._listener.record_policy(name, policy, now)
 
+    def record_start(self, name: str, now: float) -> None:
+        self._listener.record_start(name, now)
+
     def record_permission(self, name: str, may_act: bool, now: float) -> None:
         self._listener.record_permission(name, may_act, now)
 

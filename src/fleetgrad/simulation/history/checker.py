@@ -50,7 +50,7 @@ def check_events(
         permissions.check_leases(agent, lease_seconds, findings)
     log = LogView(logs, findings)
     if logs:
-        log.compare_with_clients(clients)
+        log.compare_with_clients(clients, max_clock_skew_seconds)
     results = findings.list_results()
     return CheckReport(
         violation_count=sum(result.violation_count for result in results),

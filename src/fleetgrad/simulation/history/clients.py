@@ -5,11 +5,12 @@ from collections import Counter, defaultdict
 from operator import itemgetter
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import LATEST_VERSION, OutcomeCode
 from fleetgrad.simulation.history.events import (
+    ClientEvent,
     PermissionChanged,
     PolicyInstalled,
     RefusalReceived,
@@ -29,6 +30,12 @@ TerminalOutcome = tuple[int, int]
 def format_outcome(outcome: TerminalOutcome) -> str:
     code, version = outcome
     return f"applied in version={version}" if code == OutcomeCode.APPLIED else OutcomeCode(code).name.lower()
+
+
+def _get_seen_version(event: ClientEvent) -> int:
+    if isinstance(event, RequestSent):
+        return event.highest_version_seen
+    return event.part.version if isinstance(event, ReplyReceived) and event.part else 0
 
 
 class PayloadView(Struct, gc=False):
@@ -72,21 +79,32 @@ class ClientView:
         self.refusal_counts: Counter[int] = Counter()
         self._findings = findings
         self._timelines: defaultdict[str, _HostTimeline] = defaultdict(_HostTimeline)
-        self._installations: defaultdict[str, list[tuple[float, int]]] = defaultdict(list)
+        self._installations: defaultdict[str, list[tuple[float, int, int]]] = defaultdict(list)
+        """(time, version, the highest version that the agent had seen)."""
         self._max_version_lag = 0
+
+    @property
+    def has_several_clocks(self) -> bool:
+        return len(self._timelines) > 1
 
     def add_history(self, history: ClientHistory) -> None:
         timeline = self._timelines[history.host]
         requests: dict[tuple[str, int], RequestSent] = {}
         unanswered_keys: set[tuple[str, int]] = set()
+        seen_versions: dict[str, int] = {}  # the highest since each agent's start
         for event in history.events:
             self.event_count += 1
             if isinstance(event, PermissionChanged):
-                self.permissions[event.agent].add_change(event)
+                if is_start := event.is_start or event.agent not in seen_versions:
+                    seen_versions[event.agent] = 0
+                self.permissions[event.agent].add_change(structs.replace(event, is_start=is_start))
                 continue
+            seen_versions[event.agent] = max(seen_versions.get(event.agent, 0), _get_seen_version(event))
             if isinstance(event, PolicyInstalled):
                 self._add_policy(event.agent, event.version, event.policy_digest)
-                self._installations[event.agent].append((event.time, event.version))
+                self._installations[event.agent].append(
+                    (event.time, event.version, seen_versions[event.agent])
+                )
                 continue
             key = (event.agent, event.counter)
             if isinstance(event, RequestSent):
@@ -174,7 +192,7 @@ class ClientView:
         """Run the checks that need every history. Return the count of acknowledged submissions."""
         self._check_head_reads(max_clock_skew_seconds)
         self._check_installations()
-        self._check_outcomes_are_final(max_clock_skew_seconds if len(self._timelines) > 1 else 0.0)
+        self._check_outcomes_are_final(max_clock_skew_seconds if self.has_several_clocks else 0.0)
         return self._check_acknowledgements()
 
     def _check_head_reads(self, max_clock_skew_seconds: float) -> None:
@@ -202,7 +220,8 @@ class ClientView:
         for agent, installations in self._installations.items():
             self._findings.checked_counts[Promise.MONOTONIC_VERSIONS] += len(installations)
             highest_version = 0
-            for time, version in sorted(installations, key=itemgetter(0)):
+            for time, version, seen_version in sorted(installations, key=itemgetter(0)):
+                highest_version = max(highest_version, seen_version)
                 if version < highest_version:
                     self._findings.add_violation(
                         Promise.MONOTONIC_VERSIONS,

@@ -64,6 +64,8 @@ class PolicyInstalled(Event, tag="policy"):
 
 class PermissionChanged(Event, tag="permission"):
     may_act: bool
+    is_start: bool = False
+    """The agent was not running before. Its first event in a file is a start too."""
 
 
 ClientEvent = RequestSent | ReplyReceived | RefusalReceived | PolicyInstalled | PermissionChanged

@@ -26,7 +26,7 @@ from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.clients import ClientView, TerminalOutcome, format_outcome
 from fleetgrad.simulation.history.files import ReplicaLog
 from fleetgrad.simulation.history.findings import Findings, Promise
-from fleetgrad.simulation.history.permissions import PermissionLog
+from fleetgrad.simulation.history.permissions import PermissionLog, compare_permissions
 
 
 class _Decision(NamedTuple):
@@ -179,12 +179,12 @@ class LogView:
                 Promise.ONE_ROW_PER_WINDOW, f"agent={agent} counts again in round={round_index}"
             )
 
-    def compare_with_clients(self, clients: ClientView) -> None:
+    def compare_with_clients(self, clients: ClientView, max_clock_skew_seconds: float) -> None:
         self._compare_versions(clients)
         self._compare_outcomes(clients)
         self._compare_payloads(clients)
-        for agent, permissions in clients.permissions.items():
-            permissions.compare_with_log(agent, self._permissions, self._findings)
+        skew_seconds = max_clock_skew_seconds if clients.has_several_clocks else 0.0
+        compare_permissions(clients.permissions, self._permissions, skew_seconds, self._findings)
 
     def _compare_versions(self, clients: ClientView) -> None:
         self._findings.checked_counts[Promise.VERSION_DURABLE] += len(clients.policy_digests)

@@ -16,7 +16,7 @@ from fleetgrad.simulation.history.events import PermissionChanged, RefusalReceiv
 from fleetgrad.simulation.history.findings import Findings, Promise
 
 _EXPIRY_TOLERANCE_SECONDS = 10.0
-"""An agent records the requests of a poll, and saves its state, before it records an expiry."""
+"""An agent records the requests of a poll, and saves its state, before it records an expiry or a stop."""
 
 
 class PermissionLog:
@@ -98,40 +98,70 @@ class PermissionHistory:
         """The agent may have got a lease just before its history starts."""
         events = sorted(self._events, key=attrgetter("time"))
         may_act, stop_time, expiry_time = False, -math.inf, events[0].time + lease_seconds
+        cancellation_time = -math.inf  # when the last lease that a stop cancelled had to end
         for event in events:
             if isinstance(event, _Answer):
                 if not event.may_act:
+                    cancellation_time = max(cancellation_time, min(expiry_time, event.time))
                     stop_time, expiry_time = event.time, -math.inf
                 elif event.sent_time >= stop_time:
                     expiry_time = max(expiry_time, event.sent_time + lease_seconds)
                 continue
-            may_act = event.may_act if isinstance(event, PermissionChanged) else may_act
-            findings.checked_counts[Promise.PERMISSION_LEASED] += may_act
-            if may_act and event.time > expiry_time + _EXPIRY_TOLERANCE_SECONDS:
+            had_permission = may_act  # a running agent has it until the event that ends it
+            if isinstance(event, PermissionChanged):
+                had_permission, may_act = event.may_act or (may_act and not event.is_start), event.may_act
+            findings.checked_counts[Promise.PERMISSION_LEASED] += had_permission
+            end_time = expiry_time if may_act else max(expiry_time, cancellation_time)
+            if had_permission and event.time > end_time + _EXPIRY_TOLERANCE_SECONDS:
                 cause = (
-                    f"a stop at time={stop_time}" if expiry_time < stop_time else f"expiry_time={expiry_time}"
+                    f"a stop at time={cancellation_time}"
+                    if expiry_time < stop_time
+                    else f"expiry_time={expiry_time}"
                 )
                 findings.add_violation(
                     Promise.PERMISSION_LEASED,
                     f"agent={agent} had permission at time={event.time}, after {cause}",
                 )
 
-    def compare_with_log(self, agent: str, log: PermissionLog, findings: Findings) -> None:
-        """Give each answer the earliest index that explains it, after those that preceded its request."""
-        arrival_times, reached_indexes = [-math.inf], [1.0]
-        for answer in sorted((e for e in self._events if isinstance(e, _Answer)), key=attrgetter("time")):
-            findings.checked_counts[Promise.PERMISSION_COMMITTED] += 1
-            min_index = max(
-                reached_indexes[bisect_left(arrival_times, answer.sent_time) - 1],
-                log.version_ranges.get(answer.min_version, (1, 0))[0],
+    def list_answers(self) -> list[_Answer]:
+        return [event for event in self._events if isinstance(event, _Answer)]
+
+
+class _ReachedIndexes:
+    """The highest log index that some answers prove, by their time of arrival."""
+
+    def __init__(self) -> None:
+        self._times, self._indexes = [-math.inf], [1.0]
+
+    def add_index(self, time: float, index: float) -> None:
+        if index > self._indexes[-1]:
+            self._times.append(time)
+            self._indexes.append(index)
+
+    def find_index_before(self, time: float) -> float:
+        return self._indexes[bisect_left(self._times, time) - 1]
+
+
+def compare_permissions(
+    histories: Mapping[str, PermissionHistory], log: PermissionLog, skew_seconds: float, findings: Findings
+) -> None:
+    """Give each answer the earliest index that explains it, after any agent's that preceded its request."""
+    fleet_indexes, agent_indexes = _ReachedIndexes(), {agent: _ReachedIndexes() for agent in histories}
+    answers = [(agent, answer) for agent, history in histories.items() for answer in history.list_answers()]
+    for agent, answer in sorted(answers, key=lambda pair: pair[1].time):
+        findings.checked_counts[Promise.PERMISSION_COMMITTED] += 1
+        min_index = max(
+            agent_indexes[agent].find_index_before(answer.sent_time),
+            fleet_indexes.find_index_before(answer.sent_time - skew_seconds),
+            log.version_ranges.get(answer.min_version, (1, 0))[0],
+        )
+        index = log.find_index(agent, answer.may_act, min_index)
+        if index is None or index > log.version_ranges.get(answer.head_version, (1, math.inf))[1]:
+            findings.add_violation(
+                Promise.PERMISSION_COMMITTED,
+                f"agent={agent} was told may_act={answer.may_act} at time={answer.time}, "
+                f"which contradicts the log from index={min_index:.0f}",
             )
-            index = log.find_index(agent, answer.may_act, min_index)
-            if index is None or index > log.version_ranges.get(answer.head_version, (1, math.inf))[1]:
-                findings.add_violation(
-                    Promise.PERMISSION_COMMITTED,
-                    f"agent={agent} was told may_act={answer.may_act} at time={answer.time}, "
-                    f"which contradicts the log from index={min_index:.0f}",
-                )
-            else:
-                arrival_times.append(answer.time)
-                reached_indexes.append(max(reached_indexes[-1], index))
+        else:
+            agent_indexes[agent].add_index(answer.time, index)
+            fleet_indexes.add_index(answer.time, index)

@@ -73,6 +73,9 @@ class EventListener(AgentListener):
             PolicyInstalled(self._clock(), name, policy.version, policy.coefficients.digest.hex())
         )
 
+    def record_start(self, name: str, now: float) -> None:
+        self._add_event(PermissionChanged(self._clock(), name, False, is_start=True))
+
     def record_permission(self, name: str, may_act: bool, now: float) -> None:
         self._add_event(PermissionChanged(self._clock(), name, may_act))
 
