@@ -164,6 +164,7 @@ def test_stop_is_saved_soon_after_a_read_only_disk_recovers(device):
     world, device.store.error_number, device.has_gradients = device.world, errno.EROFS, False
     world.commit_entry(Revocation([device.agent_index]))
     world.run_until(lambda: device.agent.refusal_reason, HOUR)
+    world.run_for(HOUR / 2)
     device.store.error_number = 0
     world.run_for(6)
     restart_offline(device)
@@ -173,11 +174,13 @@ def test_stop_is_saved_soon_after_a_read_only_disk_recovers(device):
 def test_stop_arrives_within_an_hour_on_a_slow_link_with_long_windows():
     world = World(SMALL_SPEC, round_seconds=8 * HOUR)
     device = Controller(world, delay_seconds=600, jitter=0)
+    device.has_gradients = False
     world.run_for(2 * HOUR)
     request_count = len(device.requests)
     world.run_until(lambda: len(device.requests) > request_count, 2 * HOUR)
-    world.run_for(601)
+    world.run_until(lambda: world.now > device.requests[-1][0] + 601, HOUR)  # the last probe is served
     world.commit_entry(create_rollout(0.0))
+    assert may_act(device)
     world.run_until(lambda: not may_act(device), HOUR)
 
 

@@ -202,3 +202,15 @@ def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device):
         world.commit_round()
     fetch_policy(new_device)
     assert new_device.submit_gradient(new_device.write_gradient(0, 2)).status == 0
+
+
+@pytest.mark.parametrize("is_terminated", [True, pytest.param(False, marks=pytest.mark.slow)])
+def test_fetch_reports_a_stop_although_it_cannot_complete(device, is_terminated):
+    roll_back_policy(device)
+    device.gateway.steps = ["disconnect"]
+    process = device.start_command("fetch", "--timeout-seconds", "7200")
+    device.serve_until(lambda: not has_permission_file(device))
+    if is_terminated:
+        device.take_replies()  # its next request follows the handling of the stop
+        process.terminate()
+    assert device.read_line(process) == ROLLBACK_LINE

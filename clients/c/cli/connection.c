@@ -14,6 +14,8 @@ enum {
     MIN_RETRY_MILLISECONDS = 1000,
     MAX_BACKOFF_MILLISECONDS = 240000,
     MAX_POLL_MILLISECONDS = 60000,
+    /* A fetch that ends this soon after a stop prints only its result. */
+    FETCH_STOP_DELAY_MILLISECONDS = 10000,
     /* After this many new cookies in one exchange, the address is assumed to change with every request. */
     PADDING_COOKIE_COUNT = 2,
 };
@@ -32,6 +34,8 @@ void init_connection(udp_connection *connection, const provisioning *device, sta
         .store = store,
         .timeout_seconds = timeout_seconds,
         .deadline = get_monotonic_milliseconds() + 1000 * (int64_t)timeout_seconds,
+        .stop_report_time = INT64_MAX,
+        .has_earlier_policy = store->session->highest_version_seen > 0,
         .sockets = {{.fd = -1, .events = POLLIN}, {.fd = -1, .events = POLLIN}},
     };
     fg_init_lease(&connection->lease, store->revocation->is_revoked);
@@ -149,23 +153,35 @@ static const sent_request *read_reply(udp_connection *connection, int descriptor
     return NULL;
 }
 
-/* A fetch prints only one line, at its end. A submit reports a stop at once, if the device may be acting. */
+/* Prints a stop that is due. Returns `timeout`, shortened to the time until one is. */
+static int print_due_stop(udp_connection *connection, int timeout) {
+    int64_t remaining_milliseconds = connection->stop_report_time - get_monotonic_milliseconds();
+    if (remaining_milliseconds > 0)
+        return remaining_milliseconds < timeout ? (int)remaining_milliseconds : timeout;
+    puts(connection->reported_stop_line = connection->stop_line);
+    fflush(stdout);
+    connection->stop_report_time = INT64_MAX;
+    return timeout;
+}
+
+/* A stop gets a line of its own only if the device may be acting. */
 static void report_stop(udp_connection *connection) {
     const state_store *store = connection->store;
     bool is_rolled_back = connection->rollback_reply_count;
     const char *line = is_rolled_back ? "{\"is_rolled_back\": true, \"may_act\": false, \"lease_seconds\": 0}"
                                       : "{\"may_act\": false, \"lease_seconds\": 0}";
-    bool had_permission = has_marker(store, PERMISSION_MARKER);
-    bool is_new_rollback =
-        is_rolled_back && store->session->highest_version_seen && line != connection->reported_stop_line;
+    bool may_hold_policy = store->is_memory_only || (is_rolled_back && connection->has_earlier_policy);
+    bool needs_line =
+        has_marker(store, PERMISSION_MARKER) || (may_hold_policy && line != connection->reported_stop_line);
     set_marker(store, PERMISSION_MARKER, false);
     set_marker(store, RENEWAL_MARKER, false);
-    if (store->is_fetch) {
+    connection->stop_line = line;
+    if (store->is_fetch)
         set_error_result(line);
-    } else if (had_permission || is_new_rollback) {
-        puts(connection->reported_stop_line = line);
-        fflush(stdout);
-    }
+    if (needs_line && connection->stop_report_time == INT64_MAX)
+        connection->stop_report_time =
+            get_monotonic_milliseconds() + (store->is_fetch ? FETCH_STOP_DELAY_MILLISECONDS : 0);
+    print_due_stop(connection, 0);
 }
 
 static void update_lease(udp_connection *connection, const sent_request *sent, const fg_reply *reply) {
@@ -184,6 +200,7 @@ static void update_lease(udp_connection *connection, const sent_request *sent, c
 static const sent_request *receive_reply(udp_connection *connection, int64_t end_time, fg_reply *reply) {
     const sent_request *sent;
     for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;) {
+        timeout = print_due_stop(connection, timeout);
         unlock_store(connection->store);
         int ready_count = poll(connection->sockets, 2, timeout);
         relock_store(connection->store);

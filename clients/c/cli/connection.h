@@ -24,9 +24,11 @@ typedef struct {
     fg_activity activity;
     bool omits_report; /* A replica of a release before 0.6.0 has refused it. */
     fg_lease lease;
+    bool has_earlier_policy; /* An earlier command saw a version that a rollback can affect. */
     size_t rollback_reply_count;
-    uint64_t downloaded_version;   /* Requests send it if it exceeds the session's highest_version_seen. */
-    const char *reported_stop_line; /* NULL until a stop was reported. */
+    uint64_t downloaded_version; /* Requests send it if it exceeds the session's highest_version_seen. */
+    const char *stop_line, *reported_stop_line;
+    int64_t stop_report_time; /* When to print stop_line, or INT64_MAX. */
     uint32_t timeout_seconds;
     int64_t deadline, round_trip_milliseconds;
     struct pollfd sockets[2]; /* IPv4 and IPv6. */

@@ -145,6 +145,7 @@ static int run_fetch(udp_connection *connection, const command_options *options)
     print_policy(model, connection->store, result, lease_seconds, action);
     if (fflush(stdout) != 0 || ferror(stdout))
         report_file_error("write", "standard output", true);
+    set_error_result(NULL);
     /* Only now, or a kill could leave the marker to firmware that still has the rolled-back parameters. */
     set_marker(connection->store, PERMISSION_MARKER, lease_seconds);
     complete_fetch(connection->store);

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <libgen.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -11,10 +12,22 @@
 #include <time.h>
 #include <unistd.h>
 
-static const char *error_result;
+static const char *_Atomic error_result;
+
+static void handle_termination(int signal_number) {
+    const char *line = error_result;
+    if (line && (write(STDOUT_FILENO, line, strlen(line)) < 0 || write(STDOUT_FILENO, "\n", 1) < 0))
+        _Exit(EXIT_FAILURE);
+    signal(signal_number, SIG_DFL);
+    raise(signal_number);
+}
 
 void set_error_result(const char *line) {
     error_result = line;
+    const int signal_numbers[] = {SIGINT, SIGTERM};
+    for (size_t index = 0; index < 2; index++)
+        if (signal(signal_numbers[index], handle_termination) == SIG_IGN)
+            signal(signal_numbers[index], SIG_IGN);
 }
 
 void exit_with_error(const char *format, ...) {

@@ -11,7 +11,7 @@ _Noreturn void exit_with_error(const char *format, ...) __attribute__((format(pr
 /* Reports that `operation` failed on `path` with errno: as an error if `is_required`, else as a warning. */
 void report_file_error(const char *operation, const char *path, bool is_required);
 
-/* Sets a line that exit_with_error also prints, on standard output. */
+/* Sets a line that exit_with_error, SIGINT and SIGTERM print on standard output. NULL clears it. */
 void set_error_result(const char *line);
 
 void *allocate_zeroed(size_t count, size_t element_size);
