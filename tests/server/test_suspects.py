@@ -173,11 +173,42 @@ def test_negated_rewards_are_suspect_unless_the_whole_fleet_opposes_the_simulato
 def test_outlier_that_fits_the_simulator_is_ranked_first_but_is_no_suspect():
     agent_indexes = np.repeat(np.arange(200), 30)
     statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 7))
-    statistics[agent_indexes < 3] = [0, -2.5, 0, 0, 0, 0, -0.5]
+    statistics[agent_indexes < 3] = [1.5, -2.5, 0, 0, 0, 0, -0.5]
     statistics[:90, 5] = np.repeat([-1.0, 0.0, 2.5], 30)
     _, scores, _ = score_devices(agent_indexes, 0 * agent_indexes, statistics, np.empty(0, int))
     assert scores[0] >= SUSPECT_SCORE > scores[1] > scores[3:].max()
     assert scores[2] < np.median(scores)
+
+
+@pytest.mark.parametrize(
+    "honest_means",
+    [
+        pytest.param([1.5, -2.0, -0.3, -2.0, 1.0, -0.5, 0], id="victim"),
+        pytest.param([0.3, 2.3, 0.1, 0.4, 1.0, -0.5, 0], id="parallel_to_the_attack"),
+    ],
+)
+def test_coalition_makes_no_honest_device_a_suspect(honest_means):
+    agent_indexes = np.repeat(np.arange(500), 30)
+    statistics = np.random.default_rng(0).normal(size=(len(agent_indexes), 7))
+    statistics[agent_indexes < 75] += [0.5, 2.4, 1.8, 1.0, 2.3, -1.0, 0]
+    statistics[(agent_indexes >= 75) & (agent_indexes < 90)] += honest_means
+    statistics[agent_indexes >= 90, 5] += 0.3
+    devices, scores, _ = score_devices(agent_indexes, 0 * agent_indexes, statistics, np.empty(0, int))
+    assert devices[scores >= SUSPECT_SCORE].tolist() == list(range(75))
+
+
+def test_other_rows_cannot_change_the_simulator_statistics_of_a_row():
+    rows, simulator_rows = np.random.default_rng(0).standard_normal((2, 50, 30), np.float32)
+    expected = RowComparison(rows, simulator_rows).measure_own_rows()[0, 5:]
+    rows[-10:] = -rows[0]
+    assert RowComparison(rows, simulator_rows).measure_own_rows()[0, 5:] == pytest.approx(expected)
+
+
+def test_zero_gradients_of_idle_equipment_make_no_suspect():
+    def set_zero_rows(rows, harm, rng):
+        rows[:5] = 0
+
+    assert get_evidence(train_with_simulator(set_zero_rows)) == {}
 
 
 def test_quarantined_devices_do_not_hide_others_with_the_same_fault():

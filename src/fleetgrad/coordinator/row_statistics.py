@@ -21,7 +21,10 @@ FLEET_STATISTIC_COUNT = SIMULATOR_AGREEMENT_INDEX = STATISTIC_NAMES.index("simul
 DEVIATIONS_PER_MEDIAN_DEVIATION = 1.4826
 """Of a normal distribution."""
 _MAX_REFERENCE_ROW_COUNT = 128
+_MAX_SIMULATOR_ROW_COUNT = 256
 _MIN_DEVIATION = 1e-3
+_MAX_ZERO_NORM_RATIO = 1e-6
+"""Relative to the round's upper quartile. The encoding's dither makes a zero gradient only nearly zero."""
 
 
 def _normalize_rows(rows: FloatArray) -> FloatArray:
@@ -35,9 +38,8 @@ class RowComparison:
     A row has its log norm, and the mean, maximum, skewness and log mean square of its cosines with a sample
     of the other rows. The skewness gives most weight to its peers: the nearly parallel or opposite rows.
 
-    `simulator_agreement` weights those cosines by each sampled row's agreement with the simulator. Negating
-    any of the other rows does not change it, and it is measured from zero, so no majority decides its sign.
-    `simulator_overlap` is the log mean square of the cosines with `simulator_rows`.
+    `simulator_agreement` is the sum of its cosines with `simulator_rows`, divided by their norm, and
+    `simulator_overlap` is their log mean square. Neither depends on the other rows, which may be hostile.
     """
 
     def __init__(self, rows: FloatArray, simulator_rows: FloatArray | None) -> None:
@@ -45,9 +47,8 @@ class RowComparison:
         self._rows, self._reference_indexes = rows, np.arange(reference_count) * len(rows) // reference_count
         references = _normalize_rows(rows[self._reference_indexes])
         members = _normalize_rows(
-            rows[:0] if simulator_rows is None else simulator_rows[:_MAX_REFERENCE_ROW_COUNT]
+            rows[:0] if simulator_rows is None else simulator_rows[:_MAX_SIMULATOR_ROW_COUNT]
         )
-        self._weights = _normalize_rows(references @ members.T).sum(axis=1)
         self._directions = np.vstack([references, members]).T
 
     def measure_own_rows(self) -> FloatArray:
@@ -78,16 +79,23 @@ class RowComparison:
                 np.log(squares.mean(axis=1) + 1e-9),
             ]
             if member_count := member_cosines.shape[1]:
-                columns.append(cosines @ self._weights / np.sqrt(squares @ self._weights**2))
-                columns.append(np.log(np.vecdot(member_cosines, member_cosines) / member_count + 1e-9))
+                square_sums = np.vecdot(member_cosines, member_cosines)
+                columns.append(member_cosines.sum(axis=1) / np.sqrt(square_sums))
+                columns.append(np.log(square_sums / member_count + 1e-9))
         return np.stack(columns, axis=1)
 
 
 def standardize_statistics(raw_statistics: FloatArray) -> FloatArray:
-    """Return shape (statistics, rows), in robust standard deviations from the round's median."""
+    """Return shape (statistics, rows), in robust standard deviations from the round's median.
+
+    A zero row, as from a home whose equipment is off in this season, is no evidence: its statistics are zero.
+    """
     values = np.nan_to_num(np.ascontiguousarray(raw_statistics.T), posinf=0, neginf=0)
+    log_norms = values[STATISTIC_NAMES.index("norm")]
+    is_nonzero = log_norms > np.quantile(log_norms, 0.75) + np.log(_MAX_ZERO_NORM_RATIO)
     is_centred = np.arange(len(values)) != SIMULATOR_AGREEMENT_INDEX
-    values[is_centred] -= np.median(values[is_centred], axis=1, keepdims=True)
-    deviations = DEVIATIONS_PER_MEDIAN_DEVIATION * np.median(np.abs(values), axis=1, keepdims=True)
-    statistics: FloatArray = values / np.maximum(deviations, _MIN_DEVIATION)
+    values[is_centred] -= np.median(values[is_centred][:, is_nonzero], axis=1, keepdims=True)
+    median_deviations = np.median(np.abs(values[:, is_nonzero]), axis=1, keepdims=True)
+    deviations = np.maximum(DEVIATIONS_PER_MEDIAN_DEVIATION * median_deviations, _MIN_DEVIATION)
+    statistics: FloatArray = values * is_nonzero / deviations
     return statistics

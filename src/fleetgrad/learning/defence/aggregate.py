@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms, process_row_chunks
-from fleetgrad.learning.defence.coalition import find_coalitions
+from fleetgrad.learning.defence.coalition import find_coalitions, is_group_explained
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.drift import compute_drift_weights
 
@@ -29,15 +29,12 @@ class Aggregate(NamedTuple):
     coalition_weights: FloatArray
     drift_weights: FloatArray
     """Zero for the rows that take no part."""
+    coalition_fraction: float = 0.0
+    """The weight lost by groups that the simulator does not explain, as a fraction of all rows."""
 
     @property
     def weights(self) -> FloatArray:
         return self.coalition_weights * self.drift_weights
-
-    @property
-    def coalition_fraction(self) -> float:
-        """The weight that a coalition lost, as a fraction of all rows."""
-        return 1 - float(self.coalition_weights.mean())
 
 
 def aggregate_rows(
@@ -53,6 +50,7 @@ def aggregate_rows(
         return Aggregate(scales @ rows, scales @ rows, coalition_weights, drift_weights)
     sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
     center, covariance = _estimate_covariance(rows, scales, sample)
+    unexplained_weights = np.ones_like(scales)
     if weighting_basis is not None:
         projections = rows @ weighting_basis.displacements.T * scales[:, None]
         drift_weights[indexes] = compute_drift_weights(
@@ -70,11 +68,16 @@ def aggregate_rows(
                 _compute_support(rows, scales, is_member),
             )
             coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
+            if not is_group_explained(scores[is_member], simulator_scores):
+                unexplained_weights[is_member] = np.minimum(unexplained_weights[is_member], weight)
         if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
             covariance = covariance.apply_weights(coalition_weights[sample])
     weights = coalition_weights * drift_weights
     mean = (weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows
-    return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, drift_weights)
+    coalition_fraction = 1 - float(unexplained_weights.mean())
+    return Aggregate(
+        mean, covariance.shrink_vector(mean), coalition_weights, drift_weights, coalition_fraction
+    )
 
 
 def _estimate_covariance(

@@ -18,6 +18,8 @@ _GAP_EXPONENT = 12
 _UNOPPOSED_SHARE = 0.015
 """Adversaries can claim this share too, and with it outvote any smaller group that the simulator lacks."""
 _MAX_OPPOSITION = 0.06
+_NEAREST_MEMBER_COUNT = 3
+_MIN_EXPLAINED_SCORE_RATIO = 0.27
 _START_AXIS_COUNT = 16
 _ITERATIONS = 8
 
@@ -40,6 +42,17 @@ class Coalition(NamedTuple):
         """
         share = simulator_fraction + _UNOPPOSED_SHARE * min(max(1 + support / _MAX_OPPOSITION, 0), 1)
         return min(self.gap_ratio**-_GAP_EXPONENT + share / fraction, 1)
+
+
+def is_group_explained(group_scores: FloatArray, simulator_scores: FloatArray) -> bool:
+    """Return True if the simulator's nearest members reach a good part of the group's mean score.
+
+    Honest buildings of one kind share their weather, and so form a group that a few members resemble.
+    """
+    if len(group_scores) == 0 or len(simulator_scores) == 0:
+        return False
+    nearest_scores = np.sort(simulator_scores)[-_NEAREST_MEMBER_COUNT:]
+    return bool(nearest_scores.mean() > _MIN_EXPLAINED_SCORE_RATIO * group_scores.mean())
 
 
 def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fraction: float) -> list[Coalition]:

@@ -3,8 +3,9 @@
 Honest buildings differ, so a device's mean of `n` rows has covariance `between + within / n`. Both terms
 are fitted to the bulk of the fleet. The bulk may be hostile, and an attack's victims are far from it too. So
 a distance from the bulk makes a suspect only if the device also fits the learner's simulator worse than the
-bulk does. Other devices are ranked by the distance that the simulator does not explain.
-journal/suspects.md has the measurements.
+bulk does. An honest minority opposes the simulator's mean too, so opposition must come with evidence that
+an attack cannot impose on a device. Other devices are ranked by the distance that the simulator does not
+explain. journal/suspects.md has the measurements.
 """
 
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from fleetgrad.coordinator.row_statistics import (
     DEVIATIONS_PER_MEDIAN_DEVIATION,
     FLEET_STATISTIC_COUNT,
     SIMULATOR_AGREEMENT_INDEX,
+    STATISTIC_NAMES,
 )
 
 SUSPECT_SCORE = 4.0
@@ -32,12 +34,18 @@ _PRIOR_ROW_COUNT = 20
 _MAX_FITTED_ROW_COUNT = 100_000
 _SIMULATOR_WEIGHT = 3.0
 """The distance that one deviation in a simulator statistic confirms or explains."""
-_MISFIT_WEIGHTS = (1.0, 0.4)
+_MISFIT_WEIGHTS = (0.6, 0.4)
 """Of agreement and overlap. A rare honest building has few similar members, and so a slightly low overlap."""
 _MAX_CHANCE_SUPPORT = 1.0
 """In deviations. A simulator statistic that exceeds the bulk's by more is evidence for the device."""
 _REFERENCE_QUANTILE = 0.85
 """If more devices than this oppose the simulator, it is wrong, and opposition is measured from theirs."""
+_SIMILARITY_WEIGHT = SUSPECT_SCORE / 3
+"""Three deviations in similarity, or four in norm, confirm a device's opposition to the simulator."""
+_COALITION_DEVIATION = 2.0
+_MAX_CHANCE_COALITION_FRACTION = 0.04
+"""About 2% of an honest fleet exceed `_COALITION_DEVIATION` in both agreement and overlap."""
+_VICTIM_DEVIATION = -1.5
 
 
 class DeviceScores(NamedTuple):
@@ -135,6 +143,18 @@ def _score_negation(agent_indexes: IntArray, agreements: FloatArray) -> FloatArr
     return np.asarray(2 * np.minimum(-means, magnitude) / stds)
 
 
+def _weigh_own_evidence(deviations: FloatArray) -> tuple[FloatArray, BoolArray]:
+    """Return (scores of an unusual norm or of a near copy of another row, is_possible_victim).
+
+    If a coalition pushes the fleet's mean its way, its victims are among the devices that oppose that mean.
+    """
+    columns = dict(zip(STATISTIC_NAMES, deviations.T, strict=True))
+    is_pushing = np.minimum(columns["agreement"], columns["overlap"]) > _COALITION_DEVIATION
+    has_coalition = is_pushing.mean() > _MAX_CHANCE_COALITION_FRACTION
+    scores = np.maximum(np.abs(columns["norm"]), _SIMILARITY_WEIGHT * columns["similarity"])
+    return scores, has_coalition & (columns["agreement"] < _VICTIM_DEVIATION)
+
+
 def score_devices(
     agent_indexes: IntArray, lags: IntArray, statistics: FloatArray, excluded: IntArray
 ) -> DeviceScores:
@@ -152,11 +172,15 @@ def score_devices(
         return DeviceScores(devices, distances, deviations)
     fits = deviations[:, FLEET_STATISTIC_COUNT:]
     supports = np.maximum(fits.max(axis=1) - _MAX_CHANCE_SUPPORT, 0)
-    scores = np.minimum(distances, _SIMULATOR_WEIGHT * (-(fits * _MISFIT_WEIGHTS).min(axis=1) - supports))
+    oppositions, dissimilarities = _SIMULATOR_WEIGHT * (-(fits * _MISFIT_WEIGHTS).T - supports)
+    own_scores, is_possible_victim = _weigh_own_evidence(deviations)
+    oppositions = np.minimum(oppositions, np.where(is_possible_victim, 0, own_scores))
+    scores = np.minimum(distances, np.maximum(oppositions, dissimilarities))
     negations = _score_negation(agent_indexes, statistics[:, SIMULATOR_AGREEMENT_INDEX])
     is_negated = negations > np.maximum(scores, 0)
     scores[is_negated] = negations[is_negated]
     deviations[is_negated, SIMULATOR_AGREEMENT_INDEX] = -negations[is_negated]
+    distances = np.where(is_possible_victim, np.minimum(distances, own_scores), distances)
     unexplained = np.maximum(scores, distances - _SIMULATOR_WEIGHT * supports)
     unconfirmed = _MAX_UNCONFIRMED_SCORE * np.tanh(unexplained / _MAX_UNCONFIRMED_SCORE)
     return DeviceScores(devices, np.where(scores >= SUSPECT_SCORE, scores, unconfirmed), deviations)
