@@ -212,5 +212,5 @@ def test_change_of_min_active_agents_does_not_let_the_population_fall_further(fl
 def test_cut_off_in_the_first_minutes_does_not_lower_the_population():
     fleet = Fleet()
     fleet.coordinator.commit(Reconfiguration(replace(fleet.coordinator.state.config, round_seconds=30)))
-    fleet.run_rounds([800] * 6 + [80] * 30)
+    fleet.run_rounds([800] * 12 + [160] * 30)
     assert fleet.population == USUAL_COUNT

@@ -124,6 +124,14 @@ def test_loss_bound_holds_at_its_stated_rate():
     assert np.mean(np.array(bounds) >= 0.01) == pytest.approx(CONFIDENCE, abs=0.01)
 
 
+@pytest.mark.parametrize("sigma", [1.5, 2.0])
+def test_loss_bound_holds_if_a_few_episodes_have_most_of_the_loss(sigma):
+    state, trusted = OptimizerState(9, 0, 5, 5), np.ones(256)
+    samples = np.random.default_rng(0).lognormal(-(sigma**2) / 2, sigma, (2000, 256))  # their mean is 1
+    checks = [check_version(state, 9, np.array([trusted - losses, trusted, trusted])) for losses in samples]
+    assert np.mean([check.loss_bound >= 1 for check in checks]) >= CONFIDENCE
+
+
 def test_only_a_repeated_rollback_requires_an_operator():
     fleet = Fleet(min_step_fraction=1)
     fleet.train_policy(10)

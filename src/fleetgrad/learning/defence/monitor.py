@@ -21,6 +21,10 @@ _PERSISTENT_LOSS_VERSIONS, _PERSISTENT_LOSS_RATIO = 40, 0.5
 """A gradual takeover can level off below the tolerance, so a loss that lasts may be only half as large."""
 _SAFE_LOSS_RATIO = 0.25
 _MIN_AGREEING_FRACTION = 0.15
+_LIGHT_TAIL_RATIO = 0.85
+"""With exponential tails, the largest of n deviations is about this times log(n) standard deviations."""
+_UNSEEN_TAIL_FACTOR = 24
+"""Calibrated on buildings and homes: see journal/recorded-10-loss-bound-confidence.md."""
 
 
 class VersionCheck(NamedTuple):
@@ -41,6 +45,16 @@ class VersionCheck(NamedTuple):
         age = version - self.state.safe_version
         max_ratio = _PERSISTENT_LOSS_RATIO if age >= _PERSISTENT_LOSS_VERSIONS else 1
         return self.loss_ratio > max_ratio and age >= RECOVERY_VERSIONS
+
+
+def _estimate_unseen_loss(losses: FloatArray) -> float:
+    """Return an allowance for costly episodes that the sample lacks, which is zero for light tails.
+
+    Such a sample has both a low mean and a low variance, so the t bound alone fails too often.
+    """
+    light_tail_deviation = _LIGHT_TAIL_RATIO * np.log(len(losses)) * np.std(losses, ddof=1)
+    excess_deviation = float(np.abs(losses - losses.mean()).max() - light_tail_deviation)
+    return _UNSEEN_TAIL_FACTOR * max(excess_deviation, 0) / len(losses)
 
 
 def check_version(state: OptimizerState, version: int, returns: FloatArray) -> VersionCheck:
@@ -68,7 +82,8 @@ def check_version(state: OptimizerState, version: int, returns: FloatArray) -> V
         safe_version=version if is_safe else state.safe_version,
     )
     loss_ratio = max(unexplained_loss - margin, 0) / tolerance
-    return VersionCheck(state, loss_ratio, (loss + margin) / magnitude, fallback_version)
+    loss_bound = (loss + margin + _estimate_unseen_loss(returns[2] - returns[0])) / magnitude
+    return VersionCheck(state, loss_ratio, loss_bound, fallback_version)
 
 
 def is_simulator_contradicted(rows: FloatArray, scales: FloatArray, simulator_rows: FloatArray) -> bool:
