@@ -8,7 +8,7 @@ from fleetgrad.coordinator import commit
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
 from fleetgrad.coordinator.pauses import create_automatic_pause, get_pause_reason
-from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollback import create_restore, create_rollback
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES, validate_entry
@@ -163,3 +163,14 @@ def test_operator_pause_or_resume_does_not_cancel_a_planned_rollback(coordinator
         coordinator.commit(OperatorPause(reason))
     assert count_paused_rounds(coordinator, 30) == (30 if reasons[-1] else 1)
     assert [(body.source_version, body.step.version) for body in list_rollbacks(archive)] == [(2, 6)]
+
+
+def test_restore_does_not_cancel_a_planned_rollback(coordinator):
+    archive = coordinator.archive
+    learner = ModifiedLearner(rollback_version=2, pause_reason="fell", optimizer_state=b"earlier versions")
+    result = compute_round(archive, learner, coordinator.list_candidates()).step_result
+    coordinator.commit(create_automatic_pause(archive, result))
+    coordinator.commit(create_restore(archive, 1000.0))
+    assert count_paused_rounds(coordinator, 3) == 3
+    assert [body.source_version for body in list_rollbacks(archive)] == [5, 2]
+    assert coordinator.state.optimizer_state == b""

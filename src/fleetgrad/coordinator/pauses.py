@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback, RollbackPlan
-from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollback import RESTORE_REASON, create_rollback
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.learning.interface import StepResult
@@ -55,9 +55,10 @@ def _create_planned_rollback(committed: CommittedState, plan: RollbackPlan) -> R
 def create_planned_entry(committed: CommittedState) -> Rollback | OperatorPause | None:
     """Return the entry body that an automatic pause needs next: its rollback, or in time its end.
 
-    An operator's pause or resume replaces the automatic pause, but not its rollback.
+    An operator's pause or resume replaces the automatic pause, but not its rollback. Nor does a restore
+    that keeps the weights.
     """
-    state, is_rolled_back, is_replaced = committed.state, False, False
+    state, is_rolled_back, is_replaced, is_restored = committed.state, False, False, False
     is_automatic = state.operator_pause_reason.startswith(AUTOMATIC_PAUSE_PREFIX)
     for offset, entry in enumerate(committed.iterate_admin_entries()):
         if not is_automatic and entry.index < state.head_index - offset:
@@ -66,9 +67,13 @@ def create_planned_entry(committed: CommittedState) -> Rollback | OperatorPause 
             if not entry.body.reason:
                 return None
             if not is_rolled_back:
+                # The optimizer's state cannot span the version numbers that a restore skips.
+                plan = replace(plan, optimizer_state=b"") if is_restored else plan
                 return _create_planned_rollback(committed, plan)
             is_due = plan.resume_round is not None and state.round_index >= plan.resume_round
             return OperatorPause("", plan) if is_due and not is_replaced else None
-        is_rolled_back |= isinstance(entry.body, Rollback)
+        if isinstance(entry.body, Rollback):
+            is_restored |= entry.body.reason == RESTORE_REASON
+            is_rolled_back |= entry.body.reason != RESTORE_REASON or bool(entry.body.step.update)
         is_replaced |= isinstance(entry.body, OperatorPause)
     return None
