@@ -41,7 +41,7 @@ _MAX_CHANCE_SUPPORT = 1.0
 _REFERENCE_QUANTILE = 0.85
 """If more devices than this oppose the simulator, it is wrong, and opposition is measured from theirs."""
 _SIMILARITY_WEIGHT = SUSPECT_SCORE / 3
-"""Three deviations in similarity, or four in norm, confirm a device's opposition to the simulator."""
+"""Membership in a coalition needs three deviations in similarity, and four in agreement."""
 _COALITION_DEVIATION = 2.0
 _MAX_CHANCE_COALITION_FRACTION = 0.04
 """About 2% of an honest fleet exceed `_COALITION_DEVIATION` in both agreement and overlap."""
@@ -144,14 +144,15 @@ def _score_negation(agent_indexes: IntArray, agreements: FloatArray) -> FloatArr
 
 
 def _weigh_own_evidence(deviations: FloatArray) -> tuple[FloatArray, BoolArray]:
-    """Return (scores of an unusual norm or of a near copy of another row, is_possible_victim).
+    """Return (scores of an unusual norm or of membership in a coalition, is_possible_victim).
 
     If a coalition pushes the fleet's mean its way, its victims are among the devices that oppose that mean.
     """
     columns = dict(zip(STATISTIC_NAMES, deviations.T, strict=True))
     is_pushing = np.minimum(columns["agreement"], columns["overlap"]) > _COALITION_DEVIATION
     has_coalition = is_pushing.mean() > _MAX_CHANCE_COALITION_FRACTION
-    scores = np.maximum(np.abs(columns["norm"]), _SIMILARITY_WEIGHT * columns["similarity"])
+    collusions = np.minimum(_SIMILARITY_WEIGHT * columns["similarity"], np.abs(columns["agreement"]))
+    scores = np.maximum(np.abs(columns["norm"]), has_coalition * collusions)
     return scores, has_coalition & (columns["agreement"] < _VICTIM_DEVIATION)
 
 
