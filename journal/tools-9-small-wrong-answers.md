@@ -13,3 +13,6 @@ a device has the exact spelling.
 **Test.** tests/envs/test_nameplate_file.py, tests/coordinator/test_job_update.py and tests/server/test_operator_writes.py
 
 **Cost.** None.
+
+**(a)** A fault that was reported 30 days ago still made a suspect, because `list_faults` ignored `--hours`. It now applies that period.
+The test is `test_fault_ages_out` in tests/server/test_device_reports.py.
