@@ -1,0 +1,49 @@
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from experiments.starved_cluster import JOB, count_rounds
+from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.storage.archive import Archive
+
+ROOT = Path(__file__).parents[2]
+
+pytestmark = pytest.mark.fault
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-5: OpenBLAS repeats a failed allocation"
+)
+def test_simulate_ends_under_every_memory_limit():
+    command = [sys.executable, "-m", "fleetgrad", "simulate", ROOT / "scenarios/valve.toml", "--hours=0.02"]
+    command += ["--workers=1", "--set=fleet.enrolled_count=100", "--set=fleet.online_count=50"]
+    for megabytes in range(150, 450, 10):
+        limits = ["prlimit", f"--as={megabytes << 20}", "--cpu=20", "--core=0"]
+        exit_code = subprocess.run([*limits, *command], capture_output=True).returncode
+        assert exit_code != -signal.SIGKILL, f"it reached the limit of CPU time with {megabytes=}"
+
+
+@pytest.mark.xfail(strict=False, reason="recorded-7: some runs under CPU starvation commit almost no round")
+def test_replicas_that_share_one_core_with_busy_loops_commit_half_of_their_rounds(tmp_path):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+            archive = Archive(cluster.configs["replica-0"].archive_path, read_only=True)
+            assert count_rounds(archive, busy_process_count=12) >= 10
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+@pytest.mark.timeout(3600)
+@pytest.mark.xfail(run=False, reason="recorded-31: a version can be late after repeated restarts")
+def test_version_follows_each_of_six_restarts_within_30_seconds():
+    """It takes half an hour, so it runs only with `--runxfail`."""
+    command = [sys.executable, ROOT / "experiments/restart_cluster.py", "1,6,11,16,21,26"]
+    trials = map(json.loads, subprocess.check_output(command).splitlines())
+    assert [trial["first_version_seconds"] <= 30 for trial in trials] == [True] * 6
