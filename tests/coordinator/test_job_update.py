@@ -143,8 +143,9 @@ def test_outdated_settings_are_refused_after_an_update_back_to_the_provisioned_o
 class Room(Tank):
     """The sun rises smoothly after step 30, so a change of its gain makes no jump."""
 
-    def __init__(self, is_discrete=False, observation_key=None):
+    def __init__(self, is_discrete=False, observation_key=None, delay_steps=0):
         super().__init__()
+        self.delay_steps = delay_steps
         self.solar_gain, self.observation_key = read_constant("SOLAR_GAIN", 1), observation_key
         if is_discrete:
             self.action_space = gymnasium.spaces.Discrete(2)
@@ -155,20 +156,23 @@ class Room(Tank):
         return {self.observation_key: observation} if self.observation_key else observation, *values
 
     def reset(self, *, seed=None, options=None):
+        self.actions = [0] * self.delay_steps
         return self.wrap_observation(*super().reset(seed=seed))
 
     def step(self, action):
         self.level += self.solar_gain * 1e-5 * max(self.step_count - 30, 0) ** 2
-        return self.wrap_observation(*super().step(np.ravel(action)))
+        self.actions.append(action)
+        return self.wrap_observation(*super().step(np.ravel(self.actions.pop(0))))
 
 
 def create_room_job(**options):
     return replace(TANK_JOB, environment=EnvironmentConfig(f"{__name__}:Room", options=options, horizon=200))
 
 
+@pytest.mark.parametrize("delay_steps", [0, 3])
 @pytest.mark.parametrize("is_discrete", [False, True])
-def test_smooth_change_of_a_stable_environment_is_detected(monkeypatch, is_discrete):
-    archive = create_archive(job := create_room_job(is_discrete=is_discrete))
+def test_smooth_change_of_a_stable_environment_is_detected(monkeypatch, is_discrete, delay_steps):
+    archive = create_archive(job := create_room_job(is_discrete=is_discrete, delay_steps=delay_steps))
     monkeypatch.setenv("TANK_SOLAR_GAIN", "4")
     with pytest.raises(InputError, match="environment mismatch"):
         load_committed_job(archive)
@@ -214,3 +218,11 @@ def test_nan_exploration_is_refused_and_a_stored_one_is_no_damage(tmp_path, monk
         JobUpdate(b"{}", [], b"", b"", DeviceSettings(math.nan, ()), True, None, [], "", False)
     )
     verify_archive(cluster.create_backup() / "archive.sqlite")
+
+
+def test_observation_keys_are_compared_for_a_job_that_stored_none():
+    archive = create_archive(create_room_job(observation_key="price"))
+    job = read_job(archive)
+    job = Job(job.config, replace(job.inputs, observation_keys=None))
+    with pytest.raises(InputError, match="cannot change observation_keys"):
+        capture_job_update(create_room_job(observation_key="tariff"), job, archive.state.spec)

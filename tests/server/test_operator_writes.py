@@ -119,3 +119,12 @@ def test_overdue_round_regains_priority_over_every_write_but_a_stop(monkeypatch)
         monkeypatch.setattr("fleetgrad.server.admin.service.time", SimpleNamespace(monotonic=clock.__next__))
         asyncio.run(service._wait_for_due_round(api.SetPause(write_id, reason)))
         assert next(clock) == expected_time
+
+
+def test_abandoned_enrolment_does_not_undo_a_correction_that_changed_nothing(cluster, tmp_path):
+    (path := tmp_path / "labels.csv").write_text("name,site\na,wrong")
+    request = cluster.interrupt_command("agents", "enrol", path, is_committed=False)
+    path.write_text("name,site\na,north")
+    assert cluster.run_command("agents", "enrol", path)["unchanged_count"] == 1
+    with pytest.raises(InputError, match="'a' was changed concurrently"):
+        cluster.answer_request(request)

@@ -328,3 +328,25 @@ def test_restore_completes_an_automatic_rollback_that_the_backup_interrupted(clu
     cluster.append_body(OperatorPause(f"{AUTOMATIC_PAUSE_PREFIX}test", RollbackPlan(0, b"", "test", 20)))
     cluster.restore_backup(cluster.create_backup())
     assert cluster.archive.state.policy_digest == cluster.archive.get_coefficients(0).digest
+
+
+@pytest.mark.parametrize("is_backup_later", [False, True])
+@pytest.mark.parametrize(
+    "description", ["the label 'opt_out' of 'a'", "the key of 'a'", "the quarantine of 'a'"]
+)
+def test_value_that_an_incomplete_restore_repeats_does_not_silently_return(
+    cluster, description, is_backup_later
+):
+    def enrol_label(key, *options, operator):
+        (path := cluster.root / "labels.csv").write_text(f"name,{key}\na,yes")
+        cluster.run_command("agents", "enrol", path, *options, operator=operator)
+
+    backup_directory = cluster.create_backup()
+    enrol_label("opt_out", operator=1)
+    cluster.run_command(*create_rotation(), operator=1)
+    cluster.run_command("agents", "quarantine", "a", operator=1)
+    cluster.restore_backup(backup_directory, operators=[0])
+    enrol_label("upgraded", "--reuse-keys", operator=0)
+    cluster.run_command("agents", "release", "--label", "site=north")
+    with pytest.raises(InputError, match=description):
+        cluster.restore_backup(cluster.create_backup("later") if is_backup_later else backup_directory)

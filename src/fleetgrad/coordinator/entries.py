@@ -122,6 +122,8 @@ class Enrolment(_Record, frozen=True, tag="enrolment"):
     """Adds devices, or replaces the key and labels of enrolled ones. It never undoes a revocation."""
 
     devices: list[Device]
+    unchanged_agent_ids: tuple[int, ...] = ()
+    """The devices that the command also listed, so that an earlier, delayed command cannot change them."""
 
 
 class Revocation(_Record, frozen=True, tag="revocation"):

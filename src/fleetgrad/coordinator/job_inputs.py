@@ -161,6 +161,18 @@ def _may_have_cold_weather(job: Job) -> bool:
     return job.inputs is None or bool((calendar := _load_calendar(job.inputs)) and calendar.needs_heating)
 
 
+def _check_observation_keys(task: Task, committed: EnvironmentConfig, name: str) -> None:
+    """A job from before release 0.7.0 stored no keys, so they are those that its options give today."""
+    if committed.name != name or not (keys := getattr(task, "observation_keys", None)):
+        return
+    try:
+        old_keys = getattr(create_task(committed, scales_by_samples=False), "observation_keys", keys)
+    except InputError:  # the update may replace options that the installed code no longer takes
+        return
+    if old_keys != keys:
+        check_job_changes([f"observation_keys: {old_keys} -> {keys}"])
+
+
 def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> LoadedJob:
     """Like `capture_job`, but keep the initial weights and the observation scaling of `current`."""
     config = config.inherit_defaults(current.config)
@@ -175,6 +187,8 @@ def capture_job_update(config: JobConfig, current: Job, spec: PolicySpec) -> Loa
             "this scenario, or set environment.heating=false to train without heating"
         )
     _check_dimensions(config, task, spec)
+    if current.inputs and current.inputs.observation_keys is None:
+        _check_observation_keys(task, apply_scaling(current.config.environment, fields), environment.name)
     # The committed path is not read again, since the log holds its weights.
     if current.inputs is None or config.policy.initial_weights not in (
         "",

@@ -22,11 +22,16 @@ class _Change(NamedTuple):
 _INITIAL_HISTORY = (_Change(0, 0.0, False),)
 
 
-def _iterate_values(receipt: Receipt) -> Iterator[tuple[str, object]]:
-    """Yield each reversible property that `receipt` states, by its description."""
+def _iterate_values(receipt: Receipt, label_keys: dict[str, set[str]]) -> Iterator[tuple[str, object]]:
+    """Yield each reversible property that `receipt` states, by its description.
+
+    `label_keys` collects each device's keys, so that a removed label has the value False.
+    """
     for device in receipt.enrolled_devices:
         yield f"the key of {device.name!r}", device.public_key
-        yield f"the labels of {device.name!r}", device.labels
+        label_keys.setdefault(device.name, set()).update(device.labels)
+        for key in label_keys[device.name]:
+            yield f"the label {key!r} of {device.name!r}", device.labels.get(key, False)
     for name in receipt.quarantine_names:
         if not is_simulated_name(name):
             yield f"the quarantine of {name!r}", not receipt.is_release
@@ -46,12 +51,12 @@ def _convert_entry(archive: Archive, entry: Entry) -> Receipt:
 
 
 def _read_histories(
-    archive: Archive, entries: Sequence[Entry], restore_index: int
+    archive: Archive, entries: Sequence[Entry], restore_index: int, label_keys: dict[str, set[str]]
 ) -> dict[str, list[_Change]]:
     """After `restore_index`, a repeated value is left out: a change of labels also repeats the key."""
     histories = defaultdict[str, list[_Change]](lambda: list(_INITIAL_HISTORY))
     for entry in entries:
-        for name, value in _iterate_values(_convert_entry(archive, entry)):
+        for name, value in _iterate_values(_convert_entry(archive, entry), label_keys):
             if entry.index < restore_index or histories[name][-1].value != value:
                 histories[name].append(_Change(entry.index, entry.unix_time, value))
     return histories
@@ -81,8 +86,13 @@ def _check_restore(
     receipts = [r for r in receipts if r.head_index > round_entry_index or r.version > version]
     if not receipts:
         return
-    histories = _read_histories(archive, entries, replay_indexes.stop)
-    last_values = {name: (receipt, value) for receipt in receipts for name, value in _iterate_values(receipt)}
+    label_keys: dict[str, set[str]] = {}
+    for device in (device for receipt in receipts for device in receipt.enrolled_devices):
+        label_keys.setdefault(device.name, set()).update(device.labels)
+    histories = _read_histories(archive, entries, replay_indexes.stop, label_keys)
+    last_values = {
+        name: (receipt, value) for receipt in receipts for name, value in _iterate_values(receipt, label_keys)
+    }
     for name, (receipt, value) in last_values.items():
         history = histories[name]
         if history[-1].value != value and not _is_superseded(receipt, value, history, replay_indexes):

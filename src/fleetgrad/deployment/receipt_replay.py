@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
@@ -24,6 +24,8 @@ from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.storage.archive import Archive
+
+_Value = TypeVar("_Value")
 
 _MAX_LISTED_CHANGE_COUNT = 20
 _TRIAL_FILE = "trial"
@@ -85,14 +87,15 @@ class _Replayer:
     """Appends one entry for each receipt that changes something.
 
     The cluster of a later epoch may have been restored without some receipts of an earlier one. Its receipts
-    then repeat a replaced key or lack an exclusion, although no operator chose that.
+    then repeat a replaced value or lack an exclusion, although no operator chose that.
     """
 
     def __init__(self, archive: Archive, receipts: Sequence[Receipt]) -> None:
         self._archive = archive
         self._first_devices = {d.name: d for receipt in reversed(receipts) for d in receipt.enrolled_devices}
-        self._replaced_keys: set[bytes] = set()
-        self._outdated_keys: set[bytes] = set()
+        self._replaced_values = defaultdict[str, set[object]](set)
+        self._outdated_values = defaultdict[str, set[object]](set)
+        self._conflicts: list[str] = []
         self._unseen_exclusions: list[dict[str, str]] = []
         self.enrolled_names: set[str] = set()
         self.revocation_count = 0
@@ -100,14 +103,42 @@ class _Replayer:
     def _find_devices(self, names: Sequence[str]) -> dict[str, DeviceRecord]:
         return {r.name: r for r in find_devices_by_id(self._archive, map(compute_agent_id, names)).values()}
 
+    def _choose_value(
+        self, description: str, current: _Value, value: _Value, may_be_intended: bool = True
+    ) -> _Value:
+        """Return `value`, unless an earlier epoch replaced it and this one has not shown `current`."""
+        if value == current:
+            self._outdated_values.pop(description, None)
+        elif value in self._outdated_values.get(description, ()):
+            self._conflicts += [description] * may_be_intended
+            return current
+        else:
+            self._replaced_values[description].add(current)
+        return value
+
+    def _merge_device(self, current: Device, device: Device, reuses_keys: bool) -> Device:
+        name = device.name
+        labels = {
+            key: self._choose_value(
+                f"the label {key!r} of {name!r}", current.labels.get(key), device.labels.get(key)
+            )
+            for key in device.labels | current.labels
+        }
+        public_key = self._choose_value(
+            f"the key of {name!r}", current.public_key, device.public_key, reuses_keys
+        )
+        return Device(name, public_key, {key: value for key, value in labels.items() if value})
+
+    def take_conflicts(self) -> list[str]:
+        conflicts, self._conflicts = self._conflicts, []
+        return conflicts
+
     def _enrol_devices(self, devices: Sequence[Device], reuses_keys: bool, unix_time: float) -> None:
         records, changes = self._find_devices([device.name for device in devices]), []
         for device in devices:
             current = convert_record(records[device.name]) if device.name in records else None
-            if current and device.public_key in self._outdated_keys and not reuses_keys:
-                device = replace(device, public_key=current.public_key)
-            if current and device.public_key != current.public_key:
-                self._replaced_keys.add(current.public_key)
+            if current:
+                device = self._merge_device(current, device, reuses_keys)
             if device != current:
                 changes.append(device)
         if changes:
@@ -131,7 +162,15 @@ class _Replayer:
         if receipt.revoked_names and (body := create_revocation(archive, list(records), receipt.reason)):
             append_body(archive, body, unix_time)
             self.revocation_count += len(body.agent_indexes)
-        if receipt.quarantine_names and (indexes := sorted(r.agent_index for r in records.values())):
+        is_quarantined = not receipt.is_release
+        if receipt.quarantine_names and (
+            indexes := sorted(
+                r.agent_index
+                for r in records.values()
+                if self._choose_value(f"the quarantine of {r.name!r}", r.is_quarantined, is_quarantined)
+                == is_quarantined
+            )
+        ):
             quarantine = Quarantine(
                 indexes, receipt.is_release, archive.state.quarantine_index, receipt.reason
             )
@@ -145,7 +184,8 @@ class _Replayer:
     def start_epoch(self) -> None:
         shares = rollout.label_shares if (rollout := self._archive.state.rollout) else ()
         self._unseen_exclusions += [share.labels for share in shares if not share.fraction]
-        self._outdated_keys |= self._replaced_keys
+        for description, values in self._replaced_values.items():
+            self._outdated_values[description] |= values - {True}  # a new quarantine always applies
 
     def append_unseen_exclusions(self, unix_time: float) -> None:
         for labels in self._unseen_exclusions:
@@ -180,6 +220,7 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
     for receipt in reversed(receipts):
         unix_times.append(min(max(receipt.unix_time or unix_time, min_unix_time), unix_times[-1]))
     replayer, unapplied_changes = _Replayer(archive, receipts), []
+    conflicts = []
     for epoch_index, epoch in enumerate(epochs):
         if epoch_index:
             replayer.start_epoch()
@@ -187,6 +228,7 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
             unapplied_changes += [
                 (receipt, text) for text in replayer.apply_receipt(receipt, unix_times.pop())
             ]
+            conflicts += [(receipt, text) for text in replayer.take_conflicts()]
     replayer.append_unseen_exclusions(unix_time)
     return Replay(
         find_rollback_source(archive, receipts),
@@ -194,5 +236,6 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
         replayer.revocation_count,
         files.failures
         + _describe_failures(files, unapplied_changes, "the enrolment's receipt is missing")
+        + _describe_failures(files, conflicts, "it undoes a change that its cluster may have lacked")
         + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it"),
     )

@@ -23,8 +23,7 @@ _TOLERANCE = 1e-4
 _STRICT_STEP_COUNT = 16
 _MAX_ERROR_GROWTH = 100.0
 """Chaotic dynamics amplify rounding errors. After the strict steps, only a faster growth is a difference."""
-_MAX_STABLE_GROWTH = {"continuous": 100.0, "discrete": 2.0}
-"""Another discrete action is a large change, which cannot grow much even in a chaotic system."""
+_PERTURBATION = 1e-3
 
 
 def _draw_fractions(seed: int, *shape: int) -> FloatArray:
@@ -41,7 +40,7 @@ def _probe_population(task: Task, population: Population, is_perturbed: bool = F
     is_discrete = task.action_kind == "discrete"
     actions = (fractions[..., 0] * task.action_size).astype(np.int64) if is_discrete else 2 * fractions - 1
     if is_perturbed:
-        actions[0] = (actions[0] + 1) % task.action_size if is_discrete else 0.999 * actions[0]
+        actions[0] = (actions[0] + 1) % task.action_size if is_discrete else (1 - _PERTURBATION) * actions[0]
     episodes = task.start_episodes(population, indexes, indexes)
     values = np.zeros((step_count, len(indexes), len(_QUANTITY_NAMES)), np.float32)
     finished = np.zeros(len(indexes), np.bool_)
@@ -64,7 +63,11 @@ def detect_error_growth(task: Task) -> bool:
     """Return whether a change of the first action grows over an episode, as a rounding error then would."""
     runs = [_probe_population(task, "fleet", is_perturbed)[..., 0] for is_perturbed in (False, True)]
     errors = np.abs(np.subtract(*np.nan_to_num(runs, posinf=0, neginf=0)))
-    return bool(errors.max() > _MAX_STABLE_GROWTH[task.action_kind] * errors[:3].max())
+    if task.action_kind == "continuous":
+        return bool(errors.max() > _MAX_ERROR_GROWTH * _PERTURBATION * np.abs(runs[0]).max())
+    # Another discrete action is a large change, which cannot grow much even in a chaotic system.
+    first_index = errors.any(axis=1).argmax()
+    return bool(errors.max() > 2 * errors[first_index : first_index + 3].max())
 
 
 def omit_simulator(probe: FloatArray) -> FloatArray:

@@ -17,7 +17,7 @@ from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator import job as jobs
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Entry, Rollout, decode_entry
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Enrolment, Entry, Rollout, decode_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
@@ -329,12 +329,12 @@ class AdminClient:
     def _advance_read_index(
         self, read_index: int, result: WriteResult, unsent_devices: dict[str, Device]
     ) -> int:
-        """Spare later batches a scan of the earlier ones. Only a replica can compare them with a rollout."""
-        pages = self.iterate_entry_pages(read_index + 1, result.head_index - bool(result.device_count))
+        """Spare later batches a scan of the earlier ones. A replica must still see others' writes."""
+        pages = self.iterate_entry_pages(read_index + 1, result.head_index - 1)
         entries = list(map(decode_entry, chain.from_iterable(pages)))
         check_concurrent_enrolments(entries, unsent_devices)
         return next(
-            (e.index - 1 for e in reversed(entries) if isinstance(e.body, Rollout)), result.head_index
+            (e.index - 1 for e in entries if isinstance(e.body, Enrolment | Rollout)), result.head_index
         )
 
     def _check_enrolment(

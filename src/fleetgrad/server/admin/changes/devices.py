@@ -1,7 +1,7 @@
 """The rules that enrolled devices must satisfy."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from fleetgrad.coordinator.entries import Device, Enrolment, Entry
 from fleetgrad.errors import InputError
@@ -58,12 +58,21 @@ def create_mixed_fleet_error(enrolled_name: str) -> InputError:
     )
 
 
-def check_concurrent_enrolments(entries: Iterable[Entry], devices_by_name: Mapping[str, Device]) -> None:
-    """Raises InputError if a write of the devices would undo one of `entries`."""
+def check_concurrent_enrolments(
+    entries: Iterable[Entry], devices_by_name: Mapping[str, Device], changed_names: Collection[str] = ()
+) -> None:
+    """Raises InputError if a write of the devices would undo one of `entries`.
+
+    `changed_names` are those of the devices that are known to differ from the enrolled ones.
+    """
     for entry in entries:
-        for device in entry.body.devices if isinstance(entry.body, Enrolment) else ():
-            if devices_by_name.get(device.name, device) != device:
-                raise InputError(f"name={device.name!r} was changed concurrently, at index={entry.index}")
+        if not isinstance(entry.body, Enrolment):
+            continue
+        names = [d.name for d in entry.body.devices if devices_by_name.get(d.name, d) != d]
+        if agent_ids := set(entry.body.unchanged_agent_ids):
+            names += [name for name in changed_names if compute_agent_id(name) in agent_ids]
+        if names:
+            raise InputError(f"name={names[0]!r} was changed concurrently, at index={entry.index}")
 
 
 def _is_valid_text(text: str) -> bool:

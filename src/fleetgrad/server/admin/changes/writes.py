@@ -113,7 +113,7 @@ def _create_enrolment(
     archive: Archive, request: api.EnrolDevices, concurrent_entries: Sequence[Entry], history: KeyHistory
 ) -> Enrolment | None:
     changes = index_devices(request.devices)
-    new_keys = dict(changes)
+    new_keys, unchanged_ids = dict(changes), []
     for agent_id, record in find_devices_by_id(archive, changes).items():
         device = changes[agent_id]
         if record.name != device.name:
@@ -122,16 +122,18 @@ def _create_enrolment(
             del new_keys[agent_id]
             if device.labels == record.labels:
                 del changes[agent_id]
-    if not changes:
+                unchanged_ids.append(agent_id)
+    if not request.devices:
         return None
-    check_concurrent_enrolments(concurrent_entries, {device.name: device for device in changes.values()})
+    devices_by_name = {device.name: device for device in changes.values()}
+    check_concurrent_enrolments(concurrent_entries, devices_by_name, changed_names=devices_by_name)
     if new_keys:
         history.read_new_entries(archive)
         if archive.state.config.time_scale == 1 and not request.allows_mixed_fleet:
             _check_fleet_stays_unmixed(archive, new_keys.values(), history)
         holders = history.find_holders(list(new_keys.values()))
         _check_keys_are_unused(archive, holders, changes, request.reuses_keys)
-    return Enrolment(list(changes.values()))
+    return Enrolment(list(changes.values()), tuple(unchanged_ids))
 
 
 def create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:

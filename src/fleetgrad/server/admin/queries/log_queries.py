@@ -150,9 +150,10 @@ def _describe_agents(archive: Archive, agent_indexes: list[int]) -> str:
 
 def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
     match entry.body:
-        case entries.Enrolment(devices=devices):
+        case entries.Enrolment(devices=devices, unchanged_agent_ids=unchanged_ids):
             names = [device.name for device in devices[:_NAMES_PER_DESCRIPTION]]
             action, details = "enrol", [_describe_devices(len(devices), names)]
+            details += [] if devices else [f"unchanged_count={len(unchanged_ids)}"]
         case entries.Revocation(agent_indexes=indexes, reason=reason):
             action, details = "revoke", [_describe_agents(archive, indexes), reason]
         case entries.Quarantine(agent_indexes=indexes, is_release=is_release, reason=reason):
