@@ -121,6 +121,7 @@ def test_replica_with_a_damaged_key_serves_only_after_its_repair(directory, has_
         with pytest.raises(UnavailableError):
             AdminClient(directory, 0, A).get_server_key()
         create_backup(admin, backup_directory)
+        admin.set_rollout(0.5)
         cluster.stop_replicas(A)
         shutil.copy(backup_directory / tls.SERVER_KEY_FILE, cluster.configs[A].credentials_path)
         cluster.start_replica(A)
@@ -128,3 +129,7 @@ def test_replica_with_a_damaged_key_serves_only_after_its_repair(directory, has_
     (directory / "endpoints.json").unlink()
     flip_key_bit(backup_directory)
     assert_restore_is_refused(backup_directory)
+    report = restore_backup(
+        backup_directory, directory.with_name("restored"), admin.replicas, replaces_server_key=True
+    )
+    assert report.receipt_count == 1

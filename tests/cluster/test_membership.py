@@ -143,7 +143,7 @@ def test_block_level_copy_of_a_peer_rejoins_without_starting_its_member(cluster)
 @pytest.mark.cluster
 @pytest.mark.fault
 @pytest.mark.parametrize("has_names", [True, False], ids=["current_markers", "markers_of_0.6.0"])
-def test_swapped_volumes_do_not_vote_and_can_be_swapped_back(cluster, tmp_path, has_names):
+def test_swapped_volumes_lose_no_voter(cluster, tmp_path, has_names):
     def swap_volumes(keeps_markers=True):
         cluster.kill_replicas(B, C)
         for store in [] if keeps_markers else [MarkerStore(cluster.configs[name]) for name in (B, C)]:
@@ -155,11 +155,14 @@ def test_swapped_volumes_do_not_vote_and_can_be_swapped_back(cluster, tmp_path, 
 
     member_ids = [cluster.get_member_id(name) for name in cluster.names]
     swap_volumes(has_names)
-    # Without names, the first member that stops may take the quorum that the other needs to identify itself.
-    expected_count = 2 if has_names else 1
-    wait_until(
-        lambda: sum("swap them back" in r.detail for r in cluster.fetch_reports().values()) >= expected_count
-    )
+    if not has_names:  # Their members start before they can be identified.
+        cluster.assert_recovered()
+        return
+    for name, owner_name in ((B, C), (C, B)):
+        assert (
+            f"belongs to {owner_name}"
+            in cluster.wait_for_report(name, lambda r: r.archive and r.detail).detail
+        )
     swap_volumes()
     cluster.assert_recovered()
     assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
@@ -211,3 +214,25 @@ def test_disk_of_an_unfinished_rejoin_does_not_keep_suspect_disks_from_starting(
         cluster.restore_disk(name)
     cluster.start_replicas(A, B, C)
     cluster.assert_recovered()
+
+
+def test_rejoin_at_an_address_that_a_peer_has_left_keeps_that_peer():
+    etcd = EtcdMembership(3)
+    replicas = tuple(assign_addresses(["a", "d", "b"], 7400, 1))
+    etcd.configs = {name: replace(config, replicas=replicas) for name, config in etcd.configs.items()}
+    asyncio.run(etcd.rejoin_replica(C))
+    urls = {member.id: member.peer_urls[0] for member in etcd.members.values()}
+    assert urls == dict(zip([0, 1, 3], map(membership.format_peer_url, replicas), strict=True))
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_replicas_that_exchange_addresses_keep_their_members(cluster):
+    member_ids = [cluster.get_member_id(name) for name in cluster.names]
+    cluster.stop_replicas(A, B, C)
+    first, second = (f"etcd_peer_port = {cluster.configs[name].address.etcd_peer_port}" for name in (B, C))
+    for path in cluster.config_paths.values():
+        path.write_text(second.join(part.replace(second, first) for part in path.read_text().split(first)))
+    cluster.start_replicas(A, B, C)
+    cluster.assert_recovered()
+    assert [cluster.get_member_id(name) for name in cluster.names] == member_ids

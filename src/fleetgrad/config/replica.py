@@ -120,6 +120,10 @@ class ReplicaConfig(Section, frozen=True):
         return self.data_path / "device-reports"
 
     @property
+    def releases_path(self) -> Path:
+        return self.data_path / "releases.json"
+
+    @property
     def etcd_path(self) -> Path:
         return self.data_path / "etcd"
 

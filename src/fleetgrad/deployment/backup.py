@@ -150,7 +150,10 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                     check_key_digest(private_key, record, backup_directory)
                 else:
                     record = ClusterRecord(
-                        hash_server_key(private_key), tuple(client.replicas), _read_authority(client)
+                        hash_server_key(private_key),
+                        public_key,
+                        tuple(client.replicas),
+                        _read_authority(client),
                     )
                     write_cluster_record(archive, record)
                 state = archive.state

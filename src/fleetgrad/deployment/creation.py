@@ -79,7 +79,11 @@ def create_cluster(
             authority_path = get_credentials_path(staging, addresses[0].name) / REPLICA_AUTHORITY_FILE
             key_digest = hash_server_key(bytes(server_key))
             _write_archive(
-                archive_path, source, ClusterRecord(key_digest, tuple(addresses), authority_path.read_text())
+                archive_path,
+                source,
+                ClusterRecord(
+                    key_digest, bytes(server_key.public_key), tuple(addresses), authority_path.read_text()
+                ),
             )
             _write_configs(
                 staging,

@@ -47,6 +47,14 @@ class OriginalCluster:
             with contextlib.suppress(InputError):
                 yield load_endpoints(path).server_public_key, path
 
+    def find_public_key(self, private_key: bytes, backup_directory: Path) -> bytes:
+        """Return the key that names the cluster's receipts, even if `private_key` is damaged."""
+        if self._record:
+            return self._record.server_public_key
+        keys = [bytes.fromhex(key) for key, _ in self._iterate_public_keys(backup_directory)]
+        public_key = derive_public_key(private_key)
+        return keys[0] if keys and public_key not in keys else public_key
+
     def check_server_key(self, private_key: bytes, backup_directory: Path) -> None:
         if self._record:
             check_key_digest(private_key, self._record, backup_directory)

@@ -31,7 +31,6 @@ from fleetgrad.deployment.receipt_replay import (
     replay_receipts,
 )
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably
 from fleetgrad.storage.archive import Archive
@@ -117,7 +116,8 @@ def restore_backup(
                     original.check_server_key(private_key, backup_directory)
                 if not allows_running_original:
                     original.check_stopped(addresses)
-                files = collect_receipts(source, receipts_directories, derive_public_key(private_key))
+                public_key = original.find_public_key(private_key, backup_directory)
+                files = collect_receipts(source, receipts_directories, public_key)
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)

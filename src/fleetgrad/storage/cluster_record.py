@@ -13,6 +13,7 @@ from fleetgrad.storage.archive import Archive
 
 class ClusterRecord(msgspec.Struct, frozen=True):
     server_key_digest: str
+    server_public_key: bytes
     replicas: tuple[ReplicaEndpoints, ...]
     replica_authority_pem: str
 

@@ -50,9 +50,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
         )
         monitor = Monitor(config, follower, reader, log, collector, reports)
         server_private_key = load_server_private_key(config)
-        releases = ReleaseRecord(
-            config.data_path / "releases.json", partial(monitor.collect_status, has_quorum=False)
-        )
+        releases = ReleaseRecord(config.releases_path, partial(monitor.collect_status, has_quorum=False))
         service = AdminService(follower, reader, log, monitor, server_private_key, reports, releases)
         public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
         archiver_url = config.format_local_url(address.archiver_port)

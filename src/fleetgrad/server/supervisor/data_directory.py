@@ -64,7 +64,7 @@ def prepare_data_directory(config: ReplicaConfig) -> str:
         if data_id != config.cluster_id:
             # The archive and the marker identify the others, so they move last.
             foreign_paths += [config.etcd_gate_path, config.etcd_path, config.device_reports_path]
-            foreign_paths += [config.archive_path.parent, config.marker_path]
+            foreign_paths += [config.releases_path, config.archive_path.parent, config.marker_path]
         _move_paths(foreign_paths, config.data_path / f"other-cluster-{time.time_ns()}")
         _install_initial_archive(config)
         return config.cluster_id

@@ -30,8 +30,8 @@ from fleetgrad.server.supervisor.member_hosts import replace_unresolvable_urls, 
 from fleetgrad.server.supervisor.membership import (
     Rejoiner,
     adopt_identity,
+    find_owner_names,
     format_peer_url,
-    get_replica_name,
     remove_replaced_voter,
 )
 from fleetgrad.server.supervisor.non_voter import NonVoterDetector
@@ -194,9 +194,9 @@ class EtcdMember:
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )
-        # Only a peer with a suspect disk needs to know.
-        is_relevant = self.report.etcd_role is EtcdRole.DISCONNECTED and any(p.marker.defect for p in peers)
-        is_non_voter = await self._non_voter_detector.detect_non_voter(self._wal.member_id, is_relevant)
+        is_non_voter = await self._non_voter_detector.detect_non_voter(
+            self._wal.member_id, self.report, peers
+        )
         self.report = replace(self.report, is_disconnected_non_voter=is_non_voter)
         if archive and archive.corrupt_read_time > self._process.start_time and self._process.is_running:
             self._verifier.set_state(DatabaseState.DAMAGED)
@@ -436,7 +436,7 @@ class EtcdMember:
     async def _identify_disk(self, status: MemberStatus) -> str:
         """Stop a member that the membership shows to be a peer's. Return why, or an empty string."""
         if not self._disk_owner_name:
-            names = {m.id: get_replica_name(m, self._config) for m in await self._etcd.list_members()}
+            names = find_owner_names(await self._etcd.list_members(), self._config)
             self._disk_owner_name = names.get(status.header.member_id, "")
             if self._has_peer_disk:
                 await self._stop_process()

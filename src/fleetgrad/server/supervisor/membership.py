@@ -5,6 +5,7 @@ are always n or n - 1 voters, so the quorum is always exactly a majority of the 
 idempotent, and a crash between steps restarts them.
 """
 
+import itertools
 import time
 from collections.abc import Collection, Sequence
 
@@ -24,26 +25,51 @@ def _format_retired_url(name: str, member: MemberRecord) -> str:
     return f"unix://retired-{name}-{member.id:x}:0"
 
 
-def get_replica_name(member: MemberRecord, config: ReplicaConfig) -> str:
-    """The URL has precedence, since a copy of the member's disk can publish another name for it."""
-    for replica in config.replicas:
-        if member.peer_urls[0] in (format_peer_url(replica), _format_retired_url(replica.name, member)):
-            return replica.name
-    return member.name
+def _format_moved_url(member: MemberRecord) -> str:
+    return f"unix://moved-{member.id:x}:0"
 
 
-def _find_surplus_voter(members: Sequence[MemberRecord], config: ReplicaConfig) -> MemberRecord | None:
-    """Return a retired voter that has a successor in `members`, unless too few voters would remain.
+def find_owner_names(members: Sequence[MemberRecord], config: ReplicaConfig) -> dict[int, str]:
+    """Return the replica of each member, by member ID.
+
+    A URL may have passed to another replica, so it decides only for a member that has no name yet, or for
+    which a copy of its disk has published the name of another member.
+    """
+    published_names = [member.name for member in members]
+    owner_names = {member.id: member.name for member in members}
+    for member, replica in itertools.product(members, config.replicas):
+        is_misnamed = published_names.count(member.name) > 1 and replica.name not in published_names
+        if member.peer_urls[0] == _format_retired_url(replica.name, member) or (
+            member.peer_urls[0] == format_peer_url(replica) and (is_misnamed or not member.name)
+        ):
+            owner_names[member.id] = replica.name
+    return owner_names
+
+
+async def _release_address(
+    etcd: EtcdClient, config: ReplicaConfig, member: MemberRecord, owner_name: str
+) -> None:
+    """Take this replica's URL from the member of a peer that has moved."""
+    if any(peer.name == owner_name and [format_peer_url(peer)] == member.peer_urls for peer in config.peers):
+        raise FleetgradError(f"{owner_name} also has host={config.address.host}; move one of the two")
+    await etcd.set_peer_url(member.id, _format_moved_url(member))
+
+
+def _find_surplus_voter(
+    members: Sequence[MemberRecord], config: ReplicaConfig, own_id: int | None = None
+) -> MemberRecord | None:
+    """Return a retired voter whose successor is a voter or `own_id`, unless too few voters would remain.
 
     One whose successor votes comes first. So all callers choose the same, and cannot remove two at once.
     """
     voters = sorted((member for member in members if not member.is_learner), key=lambda member: member.id)
     if len(voters) < len(config.replicas):
         return None
-    for successors in (voters, members):
-        names = [get_replica_name(member, config) for member in successors]
+    owner_names = find_owner_names(members, config)
+    for learner_id in (None, own_id):
+        names = [owner_names[m.id] for m in members if not m.is_learner or m.id == learner_id]
         for voter in voters:
-            name = get_replica_name(voter, config)
+            name = owner_names[voter.id]
             if names.count(name) > 1 and voter.peer_urls[0] == _format_retired_url(name, voter):
                 return voter
     return None
@@ -51,7 +77,7 @@ def _find_surplus_voter(members: Sequence[MemberRecord], config: ReplicaConfig) 
 
 async def remove_replaced_voter(etcd: EtcdClient, config: ReplicaConfig) -> None:
     """Complete the rejoin of a replica that failed after its promotion."""
-    if surplus := _find_surplus_voter([m for m in await etcd.list_members() if not m.is_learner], config):
+    if surplus := _find_surplus_voter(await etcd.list_members(), config):
         await etcd.remove_member(surplus.id)
 
 
@@ -79,16 +105,19 @@ class Rejoiner:
         """
         config = self._config
         members = await etcd.list_members()
+        owner_names = find_owner_names(members, config)
         for member in members:
             if member.is_learner:
                 # etcd admits one non-voter at a time, so an abandoned one would block every rejoin.
-                name = get_replica_name(member, config)
+                name = owner_names[member.id]
                 if name in reachable_names and self._may_be_catching_up(member, name in stalled_names):
                     raise FleetgradError(f"another replica is rejoining at {member.peer_urls[0]}")
                 await etcd.remove_member(member.id)
         for member in members:
-            if not member.is_learner and get_replica_name(member, config) == config.name:
+            if not member.is_learner and owner_names[member.id] == config.name:
                 await etcd.set_peer_url(member.id, _format_retired_url(config.name, member))
+            elif not member.is_learner and member.peer_urls == [format_peer_url(config.address)]:
+                await _release_address(etcd, config, member, owner_names[member.id])
         peer_url = format_peer_url(config.address)
         return {
             config.name if member.peer_urls == [peer_url] else f"{member.id:x}": member.peer_urls[0]
@@ -107,12 +136,29 @@ async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int
     if own is None:
         raise EtcdError(f"member_id={member_id:x} is not in the membership of {etcd.url}")
     peer_url = format_peer_url(config.address)
-    if surplus := _find_surplus_voter([m for m in members if m is own or not m.is_learner], config):
+    owner_names = find_owner_names(members, config)
+    for other in (member for member in members if member is not own):
+        retired_url = _format_retired_url(config.name, other)
+        if own.is_learner and owner_names[other.id] == config.name and other.peer_urls != [retired_url]:
+            await etcd.set_peer_url(other.id, retired_url)  # Its machine has restarted since its retirement.
+            return False
+        if other.peer_urls == [peer_url]:
+            await _release_address(etcd, config, other, owner_names[other.id])
+            return False
+    if surplus := _find_surplus_voter(members, config, member_id):
         await etcd.remove_member(surplus.id)
     elif own.is_learner:
         await etcd.promote_learner(member_id)
     elif own.peer_urls != [peer_url]:
         await etcd.set_peer_url(member_id, peer_url)
     else:
+        # A peer that lost its URL may not reach the leader, and so cannot always set the new one itself.
+        used_urls = {member.peer_urls[0] for member in members}
+        for member, peer in itertools.product(members, config.peers):
+            has_moved = owner_names[member.id] == peer.name and member.peer_urls == [
+                _format_moved_url(member)
+            ]
+            if has_moved and format_peer_url(peer) not in used_urls:
+                await etcd.set_peer_url(member.id, format_peer_url(peer))
         return True
     return False

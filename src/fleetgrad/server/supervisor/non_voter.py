@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 
 import aiohttp
 
+from fleetgrad.server.supervisor.reports import ReplicaReport
 from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 
 _CONFIRMATION_SECONDS = 10.0
@@ -25,7 +27,11 @@ class NonVoterDetector:
             return False
         return all(member["id"] != member_id or member.get("isLearner") for member in members or ())
 
-    async def detect_non_voter(self, member_id: int, is_relevant: bool) -> bool:
+    async def detect_non_voter(
+        self, member_id: int, own: ReplicaReport, peers: Sequence[ReplicaReport]
+    ) -> bool:
+        """Only a peer with a suspect disk needs to know, and only while nobody has a quorum."""
+        is_relevant = any(p.marker.defect for p in peers) and not any(r.has_quorum for r in (own, *peers))
         if not (is_relevant and member_id and await self._is_absent_from_voters(member_id)):
             self._start_time = None
             return False
