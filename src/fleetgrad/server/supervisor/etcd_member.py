@@ -56,7 +56,7 @@ from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit, set
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, HangWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
-from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberStatus
+from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdError, MemberStatus
 from fleetgrad.storage.etcd_wal import WalReader
 
 _STEADY_POLL_SECONDS = 0.5
@@ -449,6 +449,10 @@ class EtcdMember:
         if gap := find_archive_gap(self.report, peers):
             return gap
         if self.report.position is None or self.report.position.commit_index < self._catch_up_index:
+            _, last_index = self.report.position.last_entry if self.report.position else (0, 0)
+            if last_index >= self._catch_up_index and not status.is_learner:
+                # etcd writes its commit index to disk only with the next entry, and nobody else may add one.
+                await self._etcd.confirm_revision(REQUEST_TIMEOUT_SECONDS)
             # If the majority lost entries, its log may never reach that index.
             loss = status.is_learner and await find_log_loss(
                 self._connect_to_quorum(peers), self.report, peers
