@@ -217,6 +217,9 @@ def plan_write(
     concurrent_entries = list(archive.iterate_entries(write_id.after_index + 1, state.head_index))
     for entry in concurrent_entries:
         if entry.commit_id == write_id.commit_id:
+            if isinstance(request, api.EnrolDevices) and not _describe_write(archive, entry).device_count:
+                # Its author would otherwise be told that the devices are unchanged.
+                check_concurrent_enrolments(concurrent_entries, {d.name: d for d in request.devices})
             return WritePlan(_describe_write(archive, entry))
     if isinstance(request, api.AddJobPart) and (part := find_job_part(archive, request.data)):
         return WritePlan(_describe_write(archive, part))
