@@ -22,3 +22,8 @@ A stop deletes the marker `renewal`, so a concurrent fetch whose reply was serve
 ## Cost
 
 `submit` can print a line before its outcome. Each wait ends with two small reads.
+
+## Retest
+
+A model tester of the fix showed that a `submit` that read its gradient from a pipe held the lock. Both commands now release it while they read their inputs or resolve a name
+(`test_submit_that_waits_for_its_gradient_does_not_block_a_fetch`).

@@ -21,3 +21,9 @@ A trial leaves out each pair of episodes that lacks a return, in Python and C. W
 ## Cost
 
 `fg_return_check` has one more field.
+
+## Retest
+
+A model tester of the fix showed that a first trial without a complete pair still reset the reference. If a return of the policy is missing, the reference now stays, so the trial repeats
+(`test_trial_without_returns_is_repeated`). A device that records no return of the fallback accepts the policy, as before.
+One missing observation a day also kept every episode from the check, so a harmful policy acted on 180 of 180 days. Such episodes now count.

@@ -21,3 +21,8 @@ They are chosen from the last fetched version, if that is higher. A head that th
 ## Cost
 
 None known.
+
+## Retest
+
+A model tester of the fix showed that the remaining case occurs with default settings. It is open, as an expected failure of the same test. A fetch inside every `submit` would close it,
+but would overwrite the fault and activity that the device last reported.

@@ -12,12 +12,16 @@ The device acted through a stop for 30 windows, with an empty log.
 
 ## Fix
 
-The source runs in a `CallbackWorker`, and a second `__enter__` raises. Listeners, `fault` and `activity` still run in the agent's thread.
+The source runs in a `CallbackWorker`, and a second `__enter__` raises.
 
 ## Test
 
-The last two tests of `tests/agent/test_callbacks.py`.
+The last three tests of `tests/agent/test_callbacks.py`.
 
 ## Cost
 
-One more thread.
+Up to three more threads, and a thread switch for each callback.
+
+## Retest
+
+A model tester of the fix showed that a blocked listener, or a `fault` that shares a lock with the blocked source, still hid a stop. Each now has a worker too.

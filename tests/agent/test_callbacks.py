@@ -97,3 +97,19 @@ def test_runtime_that_has_exited_is_not_entered_again(tmp_path):
         pass
     with pytest.raises(FleetgradError, match="cannot be entered again"), runtime:
         pass
+
+
+def test_blocking_listener_and_fault_hide_no_stop_and_no_rollback(tmp_path, monkeypatch):
+    def wait_for_release(*arguments):
+        if not is_released.wait(40):
+            timeouts.append(arguments)
+            is_released.set()
+
+    is_released, timeouts, listener = threading.Event(), [], AgentListener()
+    listener.record_reply = wait_for_release
+    source = type("Source", (), {"provide_gradient": raise_error, "fault": property(wait_for_release)})()
+    monkeypatch.setattr(callbacks, "_CLOSE_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("fleetgrad.agent.runtime._MAX_CALLBACK_WAIT_SECONDS", 0.1, raising=False)
+    assert_runtime_follows_the_cluster(tmp_path, source, listener)
+    is_released.set()
+    assert not timeouts

@@ -50,3 +50,20 @@ def test_missing_returns_do_not_end_the_refusal_of_a_harmful_policy(missing_inde
     run_episodes(actor, create_returns(-10, -7, 20))
     returns[missing_indexes] = math.nan
     assert run_episodes(actor, returns) == [1] * 3 + ([0, 1] * 4 + [0] * 32) * 2
+
+
+def test_trial_without_returns_is_repeated():
+    actor, returns = Actor(BASIS, 0), create_returns(-10, -30, 30)
+    run_episodes(actor, create_returns(-10, -7, 20))
+    returns[3:11] = math.nan
+    assert run_episodes(actor, returns) == ([1] * 3 + [0, 1] * 4) * 2 + [0] * 8
+
+
+def test_one_missing_observation_in_each_episode_does_not_end_the_check():
+    actor, decisions = Actor(BASIS, 0), []
+    run_episodes(actor, create_returns(-10, -7, 20))
+    for alternatives in create_returns(-10, -30, 20):
+        actor.select_action(POLICY, OBSERVATION * math.nan)
+        actor.record_reward(0)
+        decisions += run_episodes(actor, [alternatives])
+    assert decisions == [1] * 3 + [0, 1] * 4 + [0] * 9

@@ -1,5 +1,6 @@
 """The C program with concurrent and repeated commands, and with a failing disk."""
 
+import os
 import resource
 import signal
 
@@ -195,12 +196,17 @@ def test_python_agent_recovers_from_the_state_of_the_c_program(device):
     assert agent.policy.version == 1
 
 
-def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device):
+@pytest.mark.parametrize(
+    "fetches_head",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="test-devices-11: unknown head"))],
+)
+def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device, fetches_head):
     world = World(SMALL_SPEC, round_seconds=0.02, min_window_rounds=1, max_version_lag=6, rotation_versions=3)
     new_device.world, new_device.gateway = world, ScriptedGateway(world)
     for _ in range(6):
         world.commit_round()
-    fetch_policy(new_device)
+        if world.version == (6 if fetches_head else 2):
+            fetch_policy(new_device)
     assert new_device.submit_gradient(new_device.write_gradient(0, 2)).status == 0
 
 
@@ -214,3 +220,10 @@ def test_fetch_reports_a_stop_although_it_cannot_complete(device, is_terminated)
         device.take_replies()  # its next request follows the handling of the stop
         process.terminate()
     assert device.read_line(process) == ROLLBACK_LINE
+
+
+def test_submit_that_waits_for_its_gradient_does_not_block_a_fetch(device, tmp_path):
+    os.mkfifo(path := tmp_path / "pipe")
+    device.start_command("submit", "--gradient", path, "--base-version", "1")
+    with open(path, "wb"):
+        assert fetch_policy(device)["may_act"]

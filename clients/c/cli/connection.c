@@ -130,7 +130,9 @@ static void send_request(udp_connection *connection, fg_request *request) {
     if (fg_encode_request(&connection->device->model, request, plaintext, &size) != FG_OK ||
         fg_seal_request(&connection->device->keys, sent->nonce, plaintext, size, datagram, &size) != FG_OK)
         exit_with_error("cannot encode the request with counter=%" PRIu32, request->counter);
+    unlock_store(connection->store); /* A DNS lookup can block. */
     send_datagram(connection, datagram, size);
+    relock_store(connection->store);
 }
 
 /* Returns the request in flight that the next datagram of a socket is a valid reply to, or NULL. */

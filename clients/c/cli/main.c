@@ -128,8 +128,10 @@ static int run_fetch(udp_connection *connection, const command_options *options)
     if (model->spec.has_initial_weights != (options->initial_parameters_path != NULL))
         exit_with_error(
             "--initial-parameters must be given if, and only if, initial_weights_digest is not empty");
+    unlock_store(connection->store); /* A pipe can block. */
     float *initial_parameters = read_vector(options->initial_parameters_path, model->parameter_count);
     float *observation = read_vector(options->observation_path, model->spec.observation_size);
+    relock_store(connection->store);
     float *parameters = allocate_zeroed(model->parameter_count, sizeof(float));
     int64_t *workspace = allocate_zeroed(model->spec.block_count, sizeof(int64_t));
 
@@ -160,7 +162,9 @@ static int run_fetch(udp_connection *connection, const command_options *options)
 
 static int run_submit(udp_connection *connection, const command_options *options) {
     uint64_t base_version = parse_unsigned("base_version", options->base_version, INT64_MAX);
+    unlock_store(connection->store); /* A pipe can block. */
     float *gradient = read_vector(options->gradient_path, connection->device->model.parameter_count);
+    relock_store(connection->store);
     fg_outcome_code code = submit_gradient(connection, gradient, base_version);
     free(gradient);
     return code == FG_OUTCOME_APPLIED ? EXIT_SUCCESS : EXIT_NOT_APPLIED;

@@ -275,6 +275,7 @@ uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 typedef struct {
     uint32_t episode_count, remaining_count;
     double mean, variance, cumulative_drop, policy_advantage, fallback_return;
+    bool keeps_reference;
 } fg_return_check;
 
 /* Returns false if the next episode must run the fallback. */

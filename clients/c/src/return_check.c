@@ -28,12 +28,14 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
         double advantage = episode_return - check->fallback_return;
         if (!fg_allows_policy(check)) check->fallback_return = episode_return;
         else if (isfinite(advantage)) check->policy_advantage += advantage;
+        else if (!isfinite(episode_return)) check->keeps_reference = true;
         /* Without a complete pair of returns, the refusal stays. */
         if (--check->remaining_count == TRIAL_EPISODE_COUNT) check->policy_advantage = -DBL_MIN;
         if (check->remaining_count > 0) return;
         if (check->policy_advantage < 0) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
         check->policy_advantage = 0;
-        check->episode_count = 0;
+        if (check->remaining_count || !check->keeps_reference) check->episode_count = 0;
+        check->keeps_reference = false;
         return;
     }
     if (check->episode_count >= MIN_EPISODE_COUNT && isfinite(episode_return)) {

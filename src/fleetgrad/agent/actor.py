@@ -65,7 +65,7 @@ class Actor:
         """These two are of the current episode."""
 
     def select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
-        """Return None if no policy may act or a value is not finite. The episode is then left out."""
+        """Return None if no policy may act or a value is not finite. The episode then gives no gradient."""
         if np.shape(observation) != (self._spec.observation_size,):
             raise InputError(
                 f"observation has shape {np.shape(observation)}, expected ({self._spec.observation_size},)"
@@ -115,7 +115,8 @@ class Actor:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
-        is_policy_episode = bool(self._activities) and self._activities <= _POLICY_ACTIVITIES
+        activities = self._activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
+        is_policy_episode = bool(activities) and activities <= _POLICY_ACTIVITIES
         if self._activities == {DeviceActivity.OFF}:
             self._check.record_reference(sum(self._rewards))
         elif is_policy_episode or self._activities == {DeviceActivity.REFUSING}:

@@ -3,6 +3,7 @@
 import logging
 import queue
 import threading
+from collections import deque
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
@@ -24,9 +25,7 @@ class CallbackGuard:
         """Return the result of `callback`, or `default` if it raises. Consecutive failures log once."""
         try:
             result = callback()
-        except KeyboardInterrupt:
-            raise
-        except BaseException:  # SystemExit would end the agent's thread without a message
+        except BaseException:  # SystemExit would end the worker's thread without a message
             if name not in self._failing_names:
                 logger.exception("%s of agent name=%r failed, and continues", name, self._agent_name)
             self._failing_names.add(name)
@@ -34,10 +33,14 @@ class CallbackGuard:
         self._failing_names.discard(name)
         return result
 
-    def wrap_listener(self, listener: AgentListener) -> AgentListener:
+    def wrap_listener(self, listener: AgentListener, worker: "CallbackWorker[None]") -> AgentListener:
         def wrap_method(name: str) -> Callable[..., None]:
             def call_method(*arguments: Any) -> None:
-                self.run_callback(f"listener.{name}", lambda: getattr(listener, name)(*arguments), None)
+                worker.start_callback(
+                    lambda: self.run_callback(
+                        f"listener.{name}", lambda: getattr(listener, name)(*arguments), None
+                    )
+                )
 
             return call_method
 
@@ -49,26 +52,29 @@ class CallbackGuard:
 
 
 class CallbackWorker(Generic[Result]):
-    """Runs one callback at a time in a daemon thread, so that one that blocks does not block its caller."""
+    """Runs callbacks in order in a daemon thread, so that one that blocks does not block its caller."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, timeout_seconds: float, max_pending_count: int = 1) -> None:
+        self._timeout_seconds, self._max_pending_count = timeout_seconds, max_pending_count
         self._callbacks: queue.SimpleQueue[Callable[[], Result | None] | None] = queue.SimpleQueue()
-        self._results: queue.SimpleQueue[Result | None] = queue.SimpleQueue()
-        self._is_idle = threading.Event()
-        self._is_idle.set()
+        self._results: deque[Result] = deque(maxlen=1)
+        self._pending_count = 0
+        self._condition = threading.Condition()
         self._thread = threading.Thread(target=self._run_callbacks, name=name, daemon=True)
 
-    def start_callback(self, callback: Callable[[], Result | None], timeout_seconds: float) -> None:
-        """Wait at most `timeout_seconds` for `callback`. Skip it if an earlier one is still running."""
+    def start_callback(self, callback: Callable[[], Result | None]) -> None:
+        """Queue `callback`, or skip it beyond `max_pending_count`. If it is the only one, wait for it."""
         if self._thread.ident is None:
             self._thread.start()
-        if self._is_idle.is_set():
-            self._is_idle.clear()
-            self._callbacks.put(callback)
-            self._is_idle.wait(timeout_seconds)
+        with self._condition:
+            if self._pending_count < self._max_pending_count:
+                self._pending_count += 1
+                self._callbacks.put(callback)
+                if self._pending_count == 1 and not self._condition.wait(self._timeout_seconds):
+                    logger.warning("%s exceeds timeout_seconds=%g", self._thread.name, self._timeout_seconds)
 
     def take_result(self) -> Result | None:
-        return None if self._results.empty() else self._results.get()
+        return self._results.pop() if self._results else None
 
     def close(self) -> None:
         self._callbacks.put(None)
@@ -77,5 +83,8 @@ class CallbackWorker(Generic[Result]):
 
     def _run_callbacks(self) -> None:
         while callback := self._callbacks.get():
-            self._results.put(callback())
-            self._is_idle.set()
+            if (result := callback()) is not None:
+                self._results.append(result)
+            with self._condition:
+                self._pending_count -= 1
+                self._condition.notify()

@@ -23,6 +23,8 @@ class ReturnCheck:
         """The second counts down the episodes of a refusal and then those of the trial that follows it."""
         self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
         self._fallback_return = 0.0
+        self._keeps_reference = False
+        """True if the trial lacks a return of the policy. A lasting drop then starts another trial."""
 
     @property
     def allows_policy(self) -> bool:
@@ -36,13 +38,17 @@ class ReturnCheck:
                 self._fallback_return = episode_return
             elif math.isfinite(advantage := episode_return - self._fallback_return):
                 self._policy_advantage += advantage
+            elif not math.isfinite(episode_return):
+                self._keeps_reference = True
             self._remaining_count -= 1
             if self._remaining_count == _TRIAL_EPISODE_COUNT:
                 self._policy_advantage = -sys.float_info.min  # without a complete pair, the refusal stays
             elif self._remaining_count == 0:
                 if self._policy_advantage < 0:
                     self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
-                self._policy_advantage, self._episode_count = 0.0, 0
+                if self._remaining_count or not self._keeps_reference:
+                    self._episode_count = 0
+                self._policy_advantage, self._keeps_reference = 0.0, False
             return
         if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
             drop = (self._mean - episode_return) / (math.sqrt(self._variance) + 1e-12)

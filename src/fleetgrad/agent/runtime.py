@@ -37,7 +37,8 @@ _TRANSPORTS: dict[str, type[UdpTransport | HttpTransport]] = {"udp": UdpTranspor
 _STOP_CHECK_INTERVAL_SECONDS = 0.5
 _ERROR_BACKOFF_SECONDS = 1.0
 _SOURCE_MARGIN_SECONDS = 1.0
-_MAX_SOURCE_WAIT_SECONDS = 10.0
+_MAX_CALLBACK_WAIT_SECONDS = 10.0
+_MAX_PENDING_EVENT_COUNT = 1000
 _CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 """On Linux, `CLOCK_MONOTONIC` stops while the system is suspended, which would extend the lease."""
 _ADVICE = {
@@ -56,7 +57,7 @@ class AgentRuntime:
         basis: `BlockBasis(identity.spec)`, with the initial parameters if the cluster imported its own.
         source: Without one, the controller only follows the policy. Any `fault` and `activity` are reported.
         compute_seconds: How long `source` takes. A gradient is requested this much earlier.
-        listener: Its methods are called in the agent's thread. Exceptions of it and `source` are only logged.
+        listener: Its methods run in order in one thread. Exceptions of it and `source` are only logged.
     """
 
     def __init__(
@@ -77,7 +78,6 @@ class AgentRuntime:
             raise InputError(f"basis.spec={basis.spec} is not the provisioned spec={identity.spec}")
         self._basis = basis
         self._source = source
-        self._source_timeout_seconds = min(compute_seconds + _SOURCE_MARGIN_SECONDS, _MAX_SOURCE_WAIT_SECONDS)
         self._guard = CallbackGuard(identity.name)
         self._rng = np.random.default_rng()
         self._is_stopping = threading.Event()
@@ -87,13 +87,21 @@ class AgentRuntime:
             _lock_directory(state_directory, resources)
             self._transport: Transport = _TRANSPORTS[transport](identity.replicas)
             resources.callback(self._transport.close)
-            self._worker: CallbackWorker[_EncodedGradient] = CallbackWorker(f"source {identity.name}")
-            resources.callback(self._worker.close)
+            timeout_seconds = min(compute_seconds + _SOURCE_MARGIN_SECONDS, _MAX_CALLBACK_WAIT_SECONDS)
+            self._worker = CallbackWorker[_EncodedGradient]("source.provide_gradient", timeout_seconds)
+            self._status_worker = CallbackWorker[tuple[DeviceFault, DeviceActivity]](
+                "source.fault or source.activity", _SOURCE_MARGIN_SECONDS
+            )
+            listener_worker = CallbackWorker[None](
+                "listener", _MAX_CALLBACK_WAIT_SECONDS, _MAX_PENDING_EVENT_COUNT
+            )
+            for worker in (self._worker, self._status_worker, listener_worker):
+                resources.callback(worker.close)
             self._agent = Agent(
                 identity,
                 _read_clock(),
                 store=store,
-                listener=None if listener is None else self._guard.wrap_listener(listener),
+                listener=None if listener is None else self._guard.wrap_listener(listener, listener_worker),
                 byte_budget=byte_budget,
                 overhead=self._transport.overhead,
                 compute_seconds=compute_seconds,
@@ -137,12 +145,17 @@ class AgentRuntime:
     def _read_activity(self) -> DeviceActivity:
         return DeviceActivity(getattr(self._source, "activity", None) or DeviceActivity.UNKNOWN)
 
-    def _poll_agent(self) -> list[Transmission]:
-        agent, guard = self._agent, self._guard
-        agent.report_fault(guard.run_callback("source.fault", self._read_fault, DeviceFault.OTHER))
-        agent.report_activity(
-            guard.run_callback("source.activity", self._read_activity, DeviceActivity.UNKNOWN)
+    def _read_status(self) -> tuple[DeviceFault, DeviceActivity]:
+        return (
+            self._guard.run_callback("source.fault", self._read_fault, DeviceFault.OTHER),
+            self._guard.run_callback("source.activity", self._read_activity, DeviceActivity.UNKNOWN),
         )
+
+    def _poll_agent(self) -> list[Transmission]:
+        self._status_worker.start_callback(self._read_status)
+        fault, activity = self._status_worker.take_result() or (DeviceFault.OTHER, DeviceActivity.UNKNOWN)
+        self._agent.report_fault(fault)
+        self._agent.report_activity(activity)
         self._is_online = any(route.is_routable() for route in self._transport.routes)
         return self._agent.poll(_read_clock(), self._is_online)
 
@@ -185,7 +198,7 @@ class AgentRuntime:
             if (request := agent.take_gradient_request()) and (source := self._source):
                 compute = partial(self._compute_gradient, source, request)
                 guarded = partial(self._guard.run_callback, "source.provide_gradient", compute, None)
-                self._worker.start_callback(guarded, self._source_timeout_seconds)
+                self._worker.start_callback(guarded)
         if result := self._worker.take_result():
             agent.submit(*result)
 
