@@ -21,7 +21,7 @@ A stop deletes `state/permission` on arrival, since the result can be an hour aw
 
 ## Failed or rejected attempts
 
-An immediate line on standard output was rejected, since callers parse one line. A [delayed one](test-devices-12-c-fetch-delays-stop.md) was added.
+An immediate line on standard output was rejected, since callers parse one line. A [delayed one](firmware-12-c-fetch-delays-stop.md) was added.
 
 ## Cost
 

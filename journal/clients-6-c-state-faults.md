@@ -12,7 +12,7 @@ Found by the model tester of the `clients` area, on 0.6.0.
 
 ## Fix
 
-For `fetch`, every failure of the disk is a warning, and it continues in memory. This also covers a read-only or unreadable `state`, which the model tester of devices showed (test-devices-5).
+For `fetch`, every failure of the disk is a warning, and it continues in memory. This also covers a read-only or unreadable `state`, which the model tester of devices showed (firmware-5).
 `submit` asks for the head before it saves a base above the versions that it has seen, and drops such a submission of an earlier release.
 
 ## Test

@@ -4,7 +4,7 @@ Found by the model tester of the `tools` area. A release before the device's slo
 
 **Cause.** The quarantine was read only at the slot.
 
-**Fix.** The gateway discards the gradients on arrival. After a release, the outcome is `stale`.
+**Fix.** The gateway discards the gradients on arrival.
 
 **Test.** tests/coordinator/test_device_changes.py
 

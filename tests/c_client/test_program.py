@@ -198,7 +198,7 @@ def test_python_agent_recovers_from_the_state_of_the_c_program(device):
 
 @pytest.mark.parametrize(
     "fetches_head",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="test-devices-11: unknown head"))],
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="firmware-11: unknown head"))],
 )
 def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device, fetches_head):
     world = World(SMALL_SPEC, round_seconds=0.02, min_window_rounds=1, max_version_lag=6, rotation_versions=3)

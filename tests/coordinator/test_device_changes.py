@@ -58,4 +58,4 @@ def test_submission_during_a_quarantine_is_not_applied_after_the_release():
     submission = submit_from_all_clients(coordinator)[0]
     coordinator.commit(Quarantine([client.agent_index], True, coordinator.state.quarantine_index))
     coordinator.close_round()
-    assert client.query(submission).code == OutcomeCode.STALE
+    assert client.query(submission).code == OutcomeCode.FILTERED

@@ -11,10 +11,11 @@ import pytest
 
 from fleetgrad.coordinator.entries import Enrolment, OperatorPause, Rollback, RollbackPlan, Rollout, Step
 from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
-from fleetgrad.deployment import creation
+from fleetgrad.deployment import backup, creation
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin_client import AdminClient
 from tests.server.operator_harness import ArchiveCluster
 
 
@@ -350,3 +351,21 @@ def test_value_that_an_incomplete_restore_repeats_does_not_silently_return(
     cluster.run_command("agents", "release", "--label", "site=north")
     with pytest.raises(InputError, match=description):
         cluster.restore_backup(cluster.create_backup("later") if is_backup_later else backup_directory)
+
+
+def test_late_receipt_under_an_earlier_server_key_is_applied(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "revoke", "a", operator=1)
+    cluster.restore_backup(backup_directory, "--replace-server-key", operators=[0])
+    cluster.run_command("rollout", "set", "1", operator=1)
+    cluster.restore_backup(cluster.create_backup("replaced"))
+    assert cluster.read_state()[0]["a"].is_revoked
+
+
+def test_receipts_directories_must_include_that_of_the_backup_if_it_has_moved(cluster):
+    backup_directory = cluster.create_backup()
+    backup._write_source(AdminClient(cluster.operators[0]), backup_directory)
+    cluster.operators[0] = cluster.operators[0].rename(cluster.root / "moved")
+    with pytest.raises(InputError, match="which took the backup, is missing"):
+        cluster.restore_backup(backup_directory, operators=[1])
+    cluster.restore_backup(backup_directory)

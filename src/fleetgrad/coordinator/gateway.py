@@ -343,9 +343,10 @@ class Gateway:
                 # A round records the refusal, so that a query, which has no payload, gets it too.
                 submission = dataclasses.replace(submission, gradients={})
         # A round refuses empty gradients, also if the settings or the quarantine change before its slot.
-        if needs_settings or session.agent_index in self._committed.list_quarantined():
+        is_quarantined = session.agent_index in self._committed.list_quarantined()
+        if needs_settings or is_quarantined:
             submission = dataclasses.replace(submission, gradients=dict.fromkeys(submission.gradients, b""))
-        self.pending.add(session.agent_index, submission, digest, session.public_key)
+        self.pending.add(session.agent_index, submission, digest, session.public_key, is_quarantined)
         outcome = self._find_pending_outcome(session, submission.sequence, digest)
         return outcome or Outcome(submission.sequence, OutcomeCode.OVERLOADED)
 

@@ -22,16 +22,20 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_malformed: bool = False
     public_key: bytes = b""
     """The key that authenticated it. Empty from a gateway before release 0.7.0."""
+    is_quarantined: bool = False
+    """True if it arrived during a quarantine, which may have ended since."""
 
     @property
     def refusal_code(self) -> OutcomeCode:
         """The outcome if it cannot be a row of the round."""
+        if self.is_quarantined:
+            return OutcomeCode.FILTERED
         return OutcomeCode.MALFORMED if self.is_malformed else OutcomeCode.STALE
 
 
 class PendingSubmissions:
     def __init__(self) -> None:
-        self._queues: dict[int, dict[int, tuple[bytes, Submission, int, bytes]]] = {}
+        self._queues: dict[int, dict[int, tuple[bytes, Submission, int, bool, bytes]]] = {}
         self.arrival_count = 0
         """Numbers the submissions, so that a pull can leave out those of an earlier pull."""
 
@@ -39,12 +43,15 @@ class PendingSubmissions:
     def agent_count(self) -> int:
         return len(self._queues)
 
-    def add(self, agent_index: int, submission: Submission, digest: bytes, public_key: bytes) -> None:
+    def add(
+        self, agent_index: int, submission: Submission, digest: bytes, public_key: bytes, is_quarantined: bool
+    ) -> None:
         """Hold `submission`, unless its key is already held or a limit is reached.
 
         One without gradients stands for a malformed one.
         """
-        queue, record = self._queues.get(agent_index), (digest, submission, self.arrival_count, public_key)
+        queue = self._queues.get(agent_index)
+        record = (digest, submission, self.arrival_count, is_quarantined, public_key)
         self.arrival_count += 1
         if queue is None:
             if len(self._queues) < MAX_PENDING_AGENTS:
@@ -91,8 +98,9 @@ class PendingSubmissions:
                 submission.gradients.get(block_index, b""),
                 not submission.gradients,
                 public_key,
+                is_quarantined,
             )
             for agent_index, queue in self._queues.items()
-            for sequence, (digest, submission, arrival, public_key) in queue.items()
+            for sequence, (digest, submission, arrival, is_quarantined, public_key) in queue.items()
             if arrival >= first_arrival and has_slot(agent_index)
         ]

@@ -55,6 +55,8 @@ class BackupSource(msgspec.Struct, frozen=True):
     replicas: list[ReplicaEndpoints]
     replica_authority_pem: str
     receipts_directory: str
+    receipt_name: str = ""
+    """One of its receipts, if it had any, by which a restore recognizes a copy of that directory."""
 
 
 @contextlib.contextmanager
@@ -190,7 +192,9 @@ def _read_authority(client: AdminClient) -> str:
 
 
 def _write_source(client: AdminClient, backup_directory: Path) -> None:
-    source = BackupSource(client.replicas, _read_authority(client), str(client.receipts_directory))
+    directory = client.receipts_directory
+    path = max(directory.glob("*.msgpack"), key=lambda path: path.stat().st_mtime, default=None)
+    source = BackupSource(client.replicas, _read_authority(client), str(directory), path.name if path else "")
     write_file_durably(backup_directory / SOURCE_FILE, msgspec.json.format(msgspec.json.encode(source)))
 
 

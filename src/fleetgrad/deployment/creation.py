@@ -58,6 +58,7 @@ def create_cluster(
     addresses: Sequence[ReplicaEndpoints],
     server_private_key: bytes | None = None,
     election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
+    earlier_public_keys: tuple[bytes, ...] = (),
 ) -> ClusterLayout:
     """Write a cluster's credentials, configuration and initial archives. On an error, nothing is written.
 
@@ -82,7 +83,11 @@ def create_cluster(
                 archive_path,
                 source,
                 ClusterRecord(
-                    key_digest, bytes(server_key.public_key), tuple(addresses), authority_path.read_text()
+                    key_digest,
+                    bytes(server_key.public_key),
+                    tuple(addresses),
+                    authority_path.read_text(),
+                    earlier_public_keys,
                 ),
             )
             _write_configs(

@@ -51,16 +51,22 @@ def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
 
 
 def collect_receipts(
-    source: BackupSource | None, directories: Sequence[Path], public_key: bytes
+    source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
 ) -> ReceiptFiles:
     for directory in directories:
         if not directory.is_dir():
             raise InputError(f"receipts={directory} is not a directory")
-    if source and (path := Path(source.receipts_directory)).exists():  # the first receipt creates it
-        directories = [*directories, path]
-    results = [read_receipts(directory, public_key) for directory in directories]
+    source_paths = [path for path in ([Path(source.receipts_directory)] if source else []) if path.exists()]
+    results = [read_receipts(path, public_keys) for path in dict.fromkeys([*directories, *source_paths])]
     unique_items = {path.name: (path, r) for receipts, _ in results for path, r in receipts.items()}
-    return ReceiptFiles(dict(unique_items.values()), [text for _, failures in results for text in failures])
+    failures = [text for _, texts in results for text in texts]
+    # Without any directory, the report says that no receipt was found.
+    if directories and source and source.receipt_name and source.receipt_name not in unique_items:
+        failures.append(
+            f"the receipt {source.receipt_name} of {source.receipts_directory}, "
+            "which took the backup, is missing, and so may be later ones"
+        )
+    return ReceiptFiles(dict(unique_items.values()), list(dict.fromkeys(failures)))
 
 
 def mark_trial_receipts(cluster_directory: Path, first_version: int) -> None:

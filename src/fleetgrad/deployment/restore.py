@@ -111,13 +111,15 @@ def restore_backup(
             path = Path(temporary_directory) / ARCHIVE_FILE
             _copy_archive(backup_directory, path)
             with contextlib.closing(Archive(path)) as archive:
-                original = OriginalCluster(read_cluster_record(archive), source, receipts_directories)
+                record = read_cluster_record(archive)
+                original = OriginalCluster(record, source, receipts_directories)
                 if not replaces_server_key:
                     original.check_server_key(private_key, backup_directory)
                 if not allows_running_original:
                     original.check_stopped(addresses)
                 public_key = original.find_public_key(private_key, backup_directory)
-                files = collect_receipts(source, receipts_directories, public_key)
+                earlier_keys = record.earlier_public_keys if record else ()
+                files = collect_receipts(source, receipts_directories, (*earlier_keys, public_key))
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)
@@ -150,7 +152,13 @@ def restore_backup(
                     find_share(archive.state.rollout, {}).fraction,
                     replay.failures,
                 )
-            create_cluster(cluster_directory, path, addresses, None if replaces_server_key else private_key)
+            create_cluster(
+                cluster_directory,
+                path,
+                addresses,
+                None if replaces_server_key else private_key,
+                earlier_public_keys=(*earlier_keys, public_key) if replaces_server_key else earlier_keys,
+            )
             if allows_running_original:
                 mark_trial_receipts(cluster_directory, report.version)
     return report

@@ -16,6 +16,8 @@ class ClusterRecord(msgspec.Struct, frozen=True):
     server_public_key: bytes
     replicas: tuple[ReplicaEndpoints, ...]
     replica_authority_pem: str
+    earlier_public_keys: tuple[bytes, ...] = ()
+    """The server keys that restores have replaced. Receipts of this history may still have their prefixes."""
 
 
 def write_cluster_record(archive: Archive, record: ClusterRecord) -> None:

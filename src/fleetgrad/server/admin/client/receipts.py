@@ -6,7 +6,7 @@ A restore applies the receipts that are newer than its backup. They hold no cred
 import contextlib
 import hashlib
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -84,7 +84,9 @@ def _read_receipt(path: Path) -> Receipt:
     return msgspec.msgpack.decode(content, type=Receipt)
 
 
-def read_receipts(directory: Path, server_public_key: bytes) -> tuple[dict[Path, Receipt], list[str]]:
+def read_receipts(
+    directory: Path, server_public_keys: Sequence[bytes]
+) -> tuple[dict[Path, Receipt], list[str]]:
     """Return one cluster's receipts below `directory` by path, and a description of each failure."""
     errors: list[OSError] = []
     tree = os.walk(directory, onerror=errors.append, followlinks=True)
@@ -98,12 +100,12 @@ def read_receipts(directory: Path, server_public_key: bytes) -> tuple[dict[Path,
                 receipts[path] = _read_receipt(path)
         except (OSError, ValueError) as error:
             failures.append(f"cannot read the receipt {path}: {error}")
-    prefix = _get_cluster_prefix(server_public_key)
-    own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(f"{prefix}-")}
+    prefixes = tuple(f"{_get_cluster_prefix(key)}-" for key in server_public_keys)
+    own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(prefixes)}
     last_path = max(receipts, key=lambda path: (receipts[path].version, path in own_receipts), default=None)
     if last_path and last_path not in own_receipts:
         failures.append(
-            f"the newest receipt {last_path} lacks prefix={prefix}, so it is another cluster's, "
+            f"the newest receipt {last_path} lacks prefix={prefixes[-1]}, so it is another cluster's, "
             "or the server key was replaced or is damaged"
         )
     return own_receipts, failures

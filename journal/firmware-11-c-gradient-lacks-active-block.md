@@ -1,4 +1,4 @@
-# test-devices-11: C gradients within the lag limit are `STALE`
+# firmware-11: C gradients within the lag limit are `STALE`
 
 Found by a model tester of the clients, on 0.6.0.
 

@@ -1,4 +1,4 @@
-# test-devices-4: a revocation on a full disk is forgotten
+# firmware-4: a revocation on a full disk is forgotten
 
 Found by a model tester of the clients, on 0.6.0.
 

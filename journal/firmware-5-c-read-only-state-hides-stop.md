@@ -1,4 +1,4 @@
-# test-devices-5: C `fetch` sends nothing if `state` is read-only or unreadable
+# firmware-5: C `fetch` sends nothing if `state` is read-only or unreadable
 
 Found by a model tester of the clients, on 0.6.0.
 

@@ -1,4 +1,4 @@
-# test-devices-13: a stop takes over an hour on a slow link
+# firmware-13: a stop takes over an hour on a slow link
 
 Found by a model tester of the clients, on 0.6.0.
 

@@ -1,4 +1,4 @@
-# test-devices-7: some accepted budgets allow no request
+# firmware-7: some accepted budgets allow no request
 
 Found by a model tester of the clients, on 0.6.0.
 

@@ -1,4 +1,4 @@
-# test-devices-12: C `fetch` holds back a stop until it exits
+# firmware-12: C `fetch` holds back a stop until it exits
 
 Found by a model tester of the clients, on 0.6.0.
 

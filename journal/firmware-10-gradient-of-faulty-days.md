@@ -1,4 +1,4 @@
-# test-devices-10: `Actor` sends a gradient of faulty days
+# firmware-10: `Actor` sends a gradient of faulty days
 
 Found by a model tester of the clients, on 0.6.0.
 

@@ -1,4 +1,4 @@
-# test-devices-8: a blocked source, or a second `with`, silences the agent
+# firmware-8: a blocked source, or a second `with`, silences the agent
 
 Found by a model tester of the clients, on 0.6.0.
 

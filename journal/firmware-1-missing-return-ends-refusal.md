@@ -1,4 +1,4 @@
-# test-devices-1: one missing reward makes `Actor` accept a bad policy
+# firmware-1: one missing reward makes `Actor` accept a bad policy
 
 Found by a model tester of the clients, on 0.6.0.
 
