@@ -1,0 +1,49 @@
+# learning-1: hostile devices chose their rounds
+
+**Found by** the model tester of rounds and the learner. With under 20% of the enrolled and of the active devices, adversaries had 280 of 471 applied rows, against a bound of 116, and 10 of 57 versions exceeded the bound.
+
+**Cause.** The bound took the active adversaries' slots for random draws. But slots are announced, so the attacker can choose which of its 4,000 devices are active after seeing the draw.
+
+**Fix.** The bound also covers a round's surplus over the 1% quantile of the honest rows, estimated from 80% of the last window's active count. Two limits keep that from stopping training:
+a fifth of the enrolled devices must be able to supply it, and each adversary implies four honest agents in its window. A pause that spans two windows allows for two sets of adversaries.
+`Forecast` has one more trailing field, `recent_active_count`.
+
+**Test.** `tests/coordinator/test_hostile_participation.py`, and the attacks `chosen_slots*`. The tester's live cluster now has 0 of 44 versions over the bound.
+
+## Options
+
+Only the last was built. The others lost by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Trust the devices of the previous window | They know 24 slots ahead |
+| Sample a large round down | That keeps the adversaries' share |
+| Estimate the honest rows from the population | After a cut-off the population stays high, and the attacker fills a round to the usual size |
+| Allow a higher failure probability, since the attacker can afford only some rounds | It sees the honest rows, and can wait for a round with few |
+| The last window's active count, extrapolated over rounds that an outage emptied | Chosen |
+
+## Effect
+
+One run each of `chosen_slots`, on seed 7101, for 120 rounds. The retained gain is against the honest run of the same code.
+
+| | Versions | Over the bound | Return | Honest return | Retained gain |
+|---|---|---|---|---|---|
+| `year.toml`, before | 118 | 22 | -6.494 | -6.484 | 0.995 |
+| `year.toml`, after | 86 | 0 | -6.528 | -6.484 | 0.977 |
+| `homes.toml`, after | 86 | 0 | -3.530 | -3.524 (before: -3.506) | 0.995 |
+| `inventory.toml`, before | 118 | 27 | -9.511 | Not run | |
+| `inventory.toml`, after | 91 | 2 | -9.318 | -8.916 | 0.971 |
+
+On `year.toml` the hostile majorities did little harm, and in the first hour the delay costs more than they did.
+In `inventory`'s two versions, the hostile rows were 299 and 310 against bounds of 296 and 306. That is 21% and 22% of the active count: in short windows, one chosen round exceeds the attack's share.
+A run on the small task of `experiments/fleet_cycles.py`, with 20.8% hostile rows, had 2 of 86 versions over the bound (before: 22 of 118). We did not examine those two.
+
+## Cost
+
+- The attack delays versions: 72% of rounds commit, against 98%.
+- Seeded runs change. Honest `year.toml` and `homes.toml` pause two more rounds in the first 7 minutes, while the fleet grows.
+- Small rounds pause more, since 26 honest and 26 hostile rows look like 52 honest ones. Of 240 rounds with 15% of the devices online, 15 pause with 750 online (before: 0), 69 with 400 (2) and 66 with 200 (4).
+  With windows of half the length, and so twice the submissions, the last two are 4 and 0. The defaults stay, because paused rows are applied in the next version.
+- On one seed each, `carrier_outage` and `honest_carrier_outage` paused 0 and 2 rounds during the outage (the goal is 1), and 3 when the fleet returned. With 750 online, they paused 6 and 4 during it.
+
+**Left.** The estimate is too high for up to two windows after the honest fleet suddenly shrinks. In a pause of several windows, the rows of different adversaries accumulate for the first version after it.

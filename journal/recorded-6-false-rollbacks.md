@@ -1,0 +1,14 @@
+# recorded-6: honest training rolled itself back
+
+**Found by** the project's earlier work on long lags: `cartpole.toml` with links of 150 to 400 s rolled back and paused.
+
+**Cause.** Without trusted steps, only stale gradients moved the policy.
+
+**Fix, test and cost** are those of [recorded-1](recorded-1-margin-without-ranges.md). These are honest runs of 1.5 hours on seeds 41 to 43:
+
+| | Final returns | Rollbacks | CPU seconds |
+|---|---|---|---|
+| Before | 364, 182, 93 | 0, 1, 1 | 37 to 54 |
+| After | 500, 500, 500 | 0, 0, 0 | 355 to 413 |
+
+**Left.** A wrong simulator can still roll back falsely, in a job with `requires_margin = false` or a stored one of that kind.
