@@ -15,6 +15,7 @@ support and the simulator's share did not separate honest groups from hostile on
 
 **Test.** tests/learning/test_coalition_fraction.py
 
-**Cost.** A coalition that resembles simulated buildings is reported less. `subgroup_minority` raised the alarm in 50% to 65% of a live
-run's versions instead of 93%, and in none of a simulated run's instead of 28%. With 0.3, one honest seed of `year.toml` still passed 0.05
-briefly, so the margin is small.
+**Cost.** A coalition that resembles simulated buildings is reported less. With the two ratios, `subgroup_minority` raised the alarm in 34% to 65% of three live
+runs' versions instead of over 90%, and in none of a simulated run's instead of 28%. With 0.3, one honest seed of `year.toml` still passed 0.05 briefly, so the margin is small.
+
+**Rerun.** A live honest start at `time_scale=12` reported 0 in all 22 steps. The old figure was above the alarm's limit in 86% of them.

@@ -114,7 +114,7 @@ These runs of one hour with seed 11 precede that change, which can only remove s
 | `framing` | 31 | 0 | 0 |
 
 **Open.** A strong coalition dominates the weighted agreement. On seed 1, the three honest suspects of `optimal_minority` were not its victims, but devices
-whose gradients point the same way as the attack. Requiring the plain mean cosine to be low as well is untried.
+whose gradients point the same way as the attack. [dashboard-1](dashboard-1-victims-are-suspects.md) replaced that statistic.
 
 ## Cost
 

@@ -1,0 +1,9 @@
+# recorded-11: `agents suspects` accused honest devices, and misses hostile ones
+
+Found by the project's earlier work. Under `optimal_minority`, 14 to 17 honest devices were suspects.
+
+The accusations had the cause, the fix and the tests of [dashboard-1](dashboard-1-victims-are-suspects.md). On the same recorded run, at most 7 honest suspects became none.
+
+**Open.** Attackers that the simulator hardly contradicts stay below a score of 4, although most are ranked first. Three statistics of the simulator
+were tried: the weighted agreement, the plain one and the skewness. In each, the devices of `subgroup_minority` lie within the range of honest ones. Their
+similarity alone is no evidence, because honest groups of `year.toml` reach five deviations in it. tests/known_issues/test_dashboard_limits.py shows the miss.
