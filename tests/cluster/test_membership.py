@@ -236,3 +236,22 @@ def test_replicas_that_exchange_addresses_keep_their_members(cluster):
     cluster.start_replicas(A, B, C)
     cluster.assert_recovered()
     assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
+
+
+def test_delayed_removal_of_an_evicted_rejoin_removes_no_further_voter():
+    etcd = EtcdMembership(5)
+    asyncio.run(etcd.rejoin_replica(D, 2))
+    for change_count in itertools.count(1):  # until its retired voter is gone
+        asyncio.run(etcd.rejoin_replica(E, change_count))
+        if 4 not in etcd.members:
+            break
+    etcd.members.pop(3, None)  # the request that replica-3 sent before its eviction
+    assert sum(not member.is_learner for member in etcd.members.values()) >= 4
+
+
+def test_reinstated_member_removes_the_non_voter_of_its_abandoned_rejoin():
+    etcd = EtcdMembership(3)
+    expected_members = asyncio.run(etcd.list_members())
+    asyncio.run(etcd.rejoin_replica(C, 2))
+    assert any(asyncio.run(membership.adopt_identity(etcd, etcd.configs[C], 2)) for _ in range(5))
+    assert list(etcd.members.values()) == expected_members

@@ -112,7 +112,11 @@ class Rejoiner:
                 name = owner_names[member.id]
                 if name in reachable_names and self._may_be_catching_up(member, name in stalled_names):
                     raise FleetgradError(f"another replica is rejoining at {member.peer_urls[0]}")
+                # Its own request for this removal may still arrive, and must then have no effect.
+                if surplus := _find_surplus_voter(members, config, member.id):
+                    await etcd.remove_member(surplus.id)
                 await etcd.remove_member(member.id)
+                members = [other for other in members if other is not surplus]
         for member in members:
             if not member.is_learner and owner_names[member.id] == config.name:
                 await etcd.set_peer_url(member.id, _format_retired_url(config.name, member))
@@ -141,6 +145,9 @@ async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int
         retired_url = _format_retired_url(config.name, other)
         if own.is_learner and owner_names[other.id] == config.name and other.peer_urls != [retired_url]:
             await etcd.set_peer_url(other.id, retired_url)  # Its machine has restarted since its retirement.
+            return False
+        if other.peer_urls == [peer_url] and other.is_learner:
+            await etcd.remove_member(other.id)  # A rejoin added it, and this disk was reinstated instead.
             return False
         if other.peer_urls == [peer_url]:
             await _release_address(etcd, config, other, owner_names[other.id])
