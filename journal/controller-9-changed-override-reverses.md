@@ -16,3 +16,4 @@ building, and docs/controller.md says so. See [controller-1](controller-1-restar
 fail on 0.6.0.
 
 **Cost.** To change the mode of a held override, the occupant ends it or moves the switch.
+[field-1](field-1-changed-override-keeps-old-season.md) narrows this rule.

@@ -14,6 +14,7 @@ a year. Using the system's own zone would stop firmware that runs in UTC and con
 
 Without the device's zone, three cases remain undecidable: the first four hours of such a day, a day whose calls start after hour 0, and 25
 values on a date on which another zone repeats an hour. The first two need all five arrays to be wrong, or such a date.
+`test_plan_of_the_wrong_length_is_always_reported` in tests/known_issues/test_controller.py shows all three.
 
 **Test.** `test_plan_for_a_clock_change_that_did_not_occur_is_discarded` and `test_invalid_plan_is_reported_until_it_is_repaired` in
 tests/agent/test_controller_inputs.py.

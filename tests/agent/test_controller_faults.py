@@ -133,3 +133,19 @@ def test_separate_heating_is_no_fault_in_a_job_that_only_cools(tmp_path):
     house = House(tmp_path, cooling.BASIS, preferred_temperature=24)
     house.other_heating_setpoint = 22
     assert not any(house.run_days([25, 22, 8, 5, 19, 24, 12, 16, 17, 15, 3, 26, 26], None))
+
+
+@pytest.mark.parametrize(
+    ("fault", "readings"),
+    [
+        (DeviceFault.STUCK_SENSOR, {"indoor_temperature": 24}),
+        (DeviceFault.STUCK_ACTUATOR, {"load_ratio": 0.5}),
+    ],
+)
+def test_day_without_a_prediction_keeps_a_stuck_fault_until_the_reading_changes(tmp_path, fault, readings):
+    house = House(tmp_path, cooling.BASIS, preferred_temperature=24)
+    house.run_days([27], None, **readings)
+    (record,) = house.controller._records
+    record.fault = fault
+    assert house.run_days([15, 27, 15], None, **readings) == [fault] * 3
+    assert house.run_days([15, 15], None)[-1] == DeviceFault.NONE

@@ -283,3 +283,31 @@ def test_clock_jump_is_reported_and_keeps_the_log(tmp_path, year):
         run_day(controller, POLICY, plan, [hour])
         assert controller.fault == expected_fault
         assert len(controller._records) == len(create_controller(tmp_path)._records) == expected_day_count
+
+
+@pytest.mark.parametrize("names", [["prices"], DayPlan._fields[1:]])
+@pytest.mark.parametrize(
+    ("date", "hours"),
+    [
+        (datetime.date(2024, 4, 6), [*range(24), 23]),  # Santiago
+        (datetime.date(2024, 10, 31), [*range(24), 23]),  # Cairo
+        (datetime.date(2024, 3, 30), [*range(23)]),  # Nuuk
+    ],
+)
+def test_clock_change_before_midnight_does_not_shift_the_plan(tmp_path, date, hours, names):
+    controller, expected = create_controller(tmp_path), create_plan()
+    plan = expected._replace(date=date, **{name: getattr(expected, name)[hours] for name in names})
+    np.testing.assert_array_equal(convert_plan(plan)["prices"], expected.prices)
+    for hour in hours:
+        run_day(controller, None, plan, [hour])
+        assert controller.fault == DeviceFault.NONE
+
+
+@pytest.mark.parametrize(
+    ("repeated_hour", "expected"), [(1, DeviceFault.NONE), (23, DeviceFault.INVALID_PLAN)]
+)
+def test_ambiguous_plan_needs_a_call_in_the_repeated_hour(tmp_path, repeated_hour, expected):
+    date = datetime.date(2024, 10, 26)  # Gaza repeats hour 1, and Beirut hour 23
+    controller, plan = create_controller(tmp_path), create_plan(hour_count=25)._replace(date=date)
+    run_day(controller, None, plan, sorted([*range(24), repeated_hour])[:6])
+    assert controller.fault == expected

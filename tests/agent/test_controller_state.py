@@ -236,3 +236,80 @@ def test_outdoor_sensor_that_contradicts_the_forecast_does_not_select_the_mode(t
             24,
             22,
         )
+
+
+@pytest.mark.parametrize(
+    ("outdoors", "time", "overrides", "indoor", "expected_name"),
+    [
+        ((32, -5), 25, (23, 12), 21, "heating"),
+        ((32, -5), 25, (23, 12), math.nan, "heating"),
+        ((32, -5), 25, (23, 22, 21, 20), 21, "heating"),
+        ((-5, 32), 25, (23, 30), 26, "cooling"),
+        ((32, -5), 25, (27, 27.5), 24, "cooling"),
+        ((32, -5), 72, (23, 25), 21, "heating"),
+        ((-5, 32), 72, (23, 25), 26, "cooling"),
+        ((32, -5), 72, (27, 26.5), 22, "cooling"),
+        ((-5, 32), 72, (12, 13), 26, "heating"),
+    ],
+)
+def test_changed_override_runs_no_equipment_against_the_weather(
+    tmp_path, outdoors, time, overrides, indoor, expected_name
+):
+    for start_time, outdoor in enumerate(outdoors, 23):
+        choose_setpoints(create_controller(tmp_path), outdoor, start_time, overrides[0])
+    for override in overrides:
+        cooling, heating = choose_setpoints(
+            create_controller(tmp_path), outdoors[1], time, override, indoor=indoor
+        )
+    assert {"cooling": cooling, "heating": heating}[expected_name] == overrides[-1]
+
+
+def choose_undated_setpoints(directory, outdoor, hour, override):
+    return create_controller(directory).choose_setpoint(None, None, hour, Readings(24, outdoor, 0), override)[
+        :2
+    ]
+
+
+@pytest.mark.parametrize("old_override", [None, 24])
+def test_one_outdoor_reading_without_a_plan_selects_no_mode(tmp_path, old_override):
+    choose_setpoints(create_controller(tmp_path), 27, 23, old_override)
+    choose_undated_setpoints(tmp_path, 27, 0, old_override)
+    for hour, outdoor in [(1, 0), (1, 0), (2, 27), (3, 0), (4, 27)]:
+        assert choose_undated_setpoints(tmp_path, outdoor, hour, 30) == (30, 22)
+
+
+@pytest.mark.parametrize("outdoors", [[0], [27, 0, 0]])
+@pytest.mark.parametrize("has_plan", [False, True])
+def test_override_does_not_keep_the_mode_of_refuted_readings(tmp_path, outdoors, has_plan):
+    choose_setpoints(create_controller(tmp_path), 27, 23)
+    for hour, outdoor in enumerate([*outdoors, *[27, 27] * (not has_plan)]):
+        setpoints = choose_undated_setpoints(
+            tmp_path, outdoor, hour, 30 if hour >= outdoors.index(0) else None
+        )
+    if has_plan:
+        setpoints = choose_setpoints(create_controller(tmp_path), 27, 24 + len(outdoors), 30)
+    assert setpoints == (30, 22)
+
+
+def test_second_outdoor_reading_confirms_a_change_of_season(tmp_path):
+    choose_setpoints(create_controller(tmp_path), 27, 23)
+    choose_undated_setpoints(tmp_path, 27, 0, None)
+    choose_undated_setpoints(tmp_path, -4, 1, 25)
+    assert choose_undated_setpoints(tmp_path, -4, 2, 25) == (27, 25)
+
+
+@pytest.mark.parametrize("override", [21, 23, 28])
+def test_old_log_of_another_season_gives_an_override_no_mode(tmp_path, override):
+    choose_setpoints(create_controller(tmp_path), -5, 23, 21)
+    convert_to_release_0_6_0(tmp_path)
+    for time in (4800, 4801):
+        assert choose_setpoints(create_controller(tmp_path), 32, time, override)[0] == override
+
+
+def test_idle_setpoint_in_a_log_of_release_0_5_0_is_no_override(tmp_path):
+    assert choose_setpoints(create_controller(tmp_path), 32, 0) == (24, 22)
+    convert_to_release_0_6_0(tmp_path)
+    document = FileStore(tmp_path).read("day-0")
+    del document["is_policy"]
+    FileStore(tmp_path).write("day-0", document)
+    assert choose_setpoints(create_controller(tmp_path), 32, 1, 22) == (22, 20)

@@ -1,10 +1,14 @@
 """Open bugs of the building controller and of `Actor`'s checks."""
 
+import datetime
+
 import numpy as np
 import pytest
 
 from fleetgrad.agent.return_check import ReturnCheck
+from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
+from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
 from tests.envs.test_homes import create_winter_problem
 
 
@@ -44,3 +48,22 @@ def test_limited_recovery_starts_no_resistance_heater_whatever_the_real_droop():
     cooling_setpoints, heating_setpoints = problem.choose_setpoints(state, np.array([-0.2]))
     _, (_, _, second_stage) = model.run_hour(4, state, cooling_setpoints + 9, heating_setpoints)
     assert second_stage[rows].max() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="firmware-3: the device's time zone is unknown")
+@pytest.mark.parametrize(
+    ("date", "hour_count", "hours"),
+    [
+        (datetime.date(2024, 7, 14), 23, range(3)),
+        (datetime.date(2024, 7, 14), 23, range(8, 17)),
+        (
+            datetime.date(2024, 10, 27),
+            25,
+            range(17),
+        ),  # Europe repeats an hour, but the device's zone does not
+    ],
+)
+def test_plan_of_the_wrong_length_is_always_reported(tmp_path, date, hour_count, hours):
+    controller = create_controller(tmp_path)
+    run_day(controller, None, create_plan(hour_count=hour_count)._replace(date=date), hours)
+    assert controller.fault == DeviceFault.INVALID_PLAN

@@ -188,14 +188,15 @@ class BuildingController:
         is_heating = self._has_heating and state.select_mode(self._nameplate, today or undated_day, readings)
         if switch in ("heat", "cool"):
             is_heating = switch == "heat"
+        indoor, can_heat = readings.indoor_temperature, switch in ("auto", "heat")
         if not has_override:
             state.end_override(is_certain=occupant_setpoint is None)
         if not math.isnan(override):
-            is_heating = state.hold_override(override, is_heating, switch)
+            preferred = self._nameplate.preferred_temperature.item()
+            is_heating = state.hold_override(override, is_heating, switch, indoor, preferred)
             setpoints = self._rules.convert_override(override, is_heating)
         elif setpoints is None:
             setpoints = self._rules.get_own_setpoints(is_heating)
-        indoor, can_heat = readings.indoor_temperature, switch in ("auto", "heat")
         if policy and is_free:
             setpoints = self._rules.limit_recovery(setpoints, indoor, state.get_recovery_start(indoor))
         setpoints = self._rules.apply_interlock(setpoints, is_heating, indoor, state.get_previous_setpoints())

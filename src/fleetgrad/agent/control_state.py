@@ -39,6 +39,8 @@ class Override(NamedTuple):
     is_from_switch: bool = False
     is_interrupted: bool = False
     """Whether it may have ended, so that only the same temperature continues it."""
+    is_inferred: bool = False
+    """Whether only the log suggests it, so that nothing continues it after an interruption."""
 
 
 class CallResult(NamedTuple):
@@ -62,7 +64,9 @@ class CallResult(NamedTuple):
         return cls(cooling, heating, bool(document["can_heat"]), override)
 
     def interrupt_override(self) -> Self:
-        return self._replace(override=self.override and self.override._replace(is_interrupted=True))
+        if not self.override or self.override.is_inferred:
+            return self._replace(override=None)
+        return self._replace(override=self.override._replace(is_interrupted=True))
 
 
 def _get_setpoints(day: DayRecord, hour: int) -> FloatArray:
@@ -71,16 +75,15 @@ def _get_setpoints(day: DayRecord, hour: int) -> FloatArray:
 
 def _infer_override(hours: Sequence[tuple[DayRecord, int]], temperature: float) -> Override | None:
     """Return the override of the last of the logged `hours`. `temperature` is the one that is held now."""
-    last_setpoints, is_heating = _get_setpoints(*hours[-1]), None
+    last_setpoints, modes = _get_setpoints(*hours[-1]), []
     for day, hour in reversed(hours):
         if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
             break
-        is_heating = bool(day.is_heating)
-    if is_heating is None or (np.abs(last_setpoints) == DISABLED_SETPOINT).all():
+        modes.append(bool(day.is_heating))
+    if not modes or (np.abs(last_setpoints) == DISABLED_SETPOINT).all():
         return None
-    if temperature in last_setpoints:
-        is_heating = bool(temperature == last_setpoints[1])
-    return Override(temperature, is_heating)
+    is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), modes[-1])
+    return Override(float(last_setpoints[int(is_heating)]), is_heating, is_inferred=True)
 
 
 @dataclass
@@ -99,6 +102,16 @@ class ControlState:
     """The number of hours, from the current one, for which the last forecast still decides `is_heating`."""
     outdoor_temperatures: FloatArray = field(default_factory=create_missing_hours)
     """The last day's measurement or forecast for each hour of the clock."""
+    mode_hour_count: int = 0
+    """The number of hours since `is_heating` changed."""
+    has_date: bool = False
+    """Whether the last call had a confirmed date."""
+    unconfirmed_temperature: float | None = None
+    """The value to which the outdoor reading has jumped. It is ignored until another reading confirms it."""
+    has_unverified_jump: bool = False
+    """True from a jump of the outdoor reading until a forecast or enough readings decide `is_heating`."""
+    provisional_mode: bool | None = None
+    """The value of `is_heating` at which the override was set, if that was during an unverified jump."""
 
     def to_document(self) -> Document:
         return vars(self) | {
@@ -118,6 +131,11 @@ class ControlState:
             None if document["is_heating"] is None else bool(document["is_heating"]),
             int(document["forecast_hour_count"]),
             np.array(document["outdoor_temperatures"], np.float64).reshape(HOUR_COUNT),
+            int(document["mode_hour_count"]),
+            bool(document["has_date"]),
+            None if (temperature := document["unconfirmed_temperature"]) is None else float(temperature),
+            bool(document["has_unverified_jump"]),
+            None if document["provisional_mode"] is None else bool(document["provisional_mode"]),
         )
 
     @classmethod
@@ -130,7 +148,7 @@ class ControlState:
         cooling, heating = (convert_number(value, *_SETPOINT_RANGE) for value in _get_setpoints(day, hour))
         can_heat = bool(day.heating_setpoints[hour] != -DISABLED_SETPOINT)
         last_call = CallResult(cooling, heating, can_heat, _infer_override(hours, override))
-        state = cls(day.latest_time, hour, last_call=last_call)
+        state = cls(day.latest_time, hour, last_call=last_call, has_date=True)
         state.outdoor_temperatures[:] = day.measured_outdoor_temperatures
         if day.is_heating_forecast is not None:
             state._record_forecast(day, day.is_heating_forecast)
@@ -146,15 +164,25 @@ class ControlState:
         """Start a call. Without a confirmed `time`, `hour` measures the time since the last one."""
         elapsed_hour_count = -1 if time is None or self.time is None else time - self.time
         is_outdated = elapsed_hour_count > LOG_DAY_COUNT * HOUR_COUNT
+        previous_jump, self.unconfirmed_temperature = self.unconfirmed_temperature, None
         if not is_confirmed or elapsed_hour_count < 0:
             elapsed_hour_count = (hour - self.hour) % HOUR_COUNT
-            change = np.fmin(*np.abs(self.outdoor_temperatures[[self.hour, hour]] - outdoor_temperature))
+            references = self.outdoor_temperatures[[self.hour, hour]]
+            change = np.fmin(*np.abs(references - outdoor_temperature))
             is_outdated = is_outdated if math.isnan(change) else change > _MAX_OUTDOOR_CHANGE
+            if change > _MAX_OUTDOOR_CHANGE:
+                self.has_unverified_jump = True
+                is_continuous = not self.has_date and elapsed_hour_count <= 1
+                is_repeated_call = not elapsed_hour_count and outdoor_temperature == previous_jump
+                if is_continuous and (previous_jump is None or is_repeated_call):
+                    is_outdated, self.unconfirmed_temperature = False, outdoor_temperature
+                    outdoor_temperature = references[np.isfinite(references)][0]
         if is_confirmed:
             self.time = time
         elif self.time is not None:
             self.time += elapsed_hour_count
-        self.hour = hour
+        self.hour, self.has_date = hour, is_confirmed
+        self.mode_hour_count += elapsed_hour_count
         if is_outdated:
             self.is_heating, self.last_call = None, self.last_call.interrupt_override()
             self.forecast_hour_count, elapsed_hour_count = 0, HOUR_COUNT
@@ -167,6 +195,7 @@ class ControlState:
 
     def _record_forecast(self, day: DayRecord, is_heating: bool) -> None:
         self.is_heating, self.forecast_hour_count = is_heating, 1 + HOUR_COUNT
+        self.unconfirmed_temperature = None
         measured = self.outdoor_temperatures[self.hour]
         self.outdoor_temperatures[:] = day.outdoor_temperatures
         if not math.isnan(measured):
@@ -176,6 +205,7 @@ class ControlState:
         """Return whether the weather calls for heating. `day` has the current forecast, if there is one."""
         measured = self.outdoor_temperatures[np.isfinite(self.outdoor_temperatures)]
         heating_ratio = readings.heating_ratio + readings.backup_ratio + readings.furnace_ratio
+        was_heating = self.is_heating
         if day and day.is_heating_forecast is not None:
             self._record_forecast(day, day.is_heating_forecast)
         elif day and np.isfinite(day.outdoor_temperatures).all():
@@ -190,16 +220,45 @@ class ControlState:
             self.is_heating = heating_ratio > readings.load_ratio
         elif self.is_heating is None and not math.isnan(readings.indoor_temperature):
             self.is_heating = readings.indoor_temperature < nameplate.preferred_temperature.item()
+        if self.is_heating != was_heating:
+            self.mode_hour_count = 0
+        if self.forecast_hour_count or len(measured) >= _MIN_MEASURED_HOUR_COUNT:
+            self.has_unverified_jump = self.unconfirmed_temperature is not None
         return bool(self.is_heating)
 
-    def hold_override(self, temperature: float, is_heating: bool, switch: Switch) -> bool:
+    def _selects_current_mode(self, held: float, temperature: float, indoor: float, preferred: float) -> bool:
+        """Return whether a change of the override from `held` to `temperature` takes the weather's mode.
+
+        It does if the other mode would run equipment against the weather. Once the mode has lasted a day,
+        every change does, except to a value between `preferred` and a `held` that needs more of that mode.
+        """
+        sign = 1 if self.is_heating else -1
+        if sign * (temperature - (preferred if math.isnan(indoor) else indoor)) < 0:
+            return True
+        is_reduction = sign * preferred < sign * temperature < sign * held
+        return self.mode_hour_count >= HOUR_COUNT and not is_reduction
+
+    def hold_override(
+        self, temperature: float, is_heating: bool, switch: Switch, indoor: float, preferred: float
+    ) -> bool:
         """Return whether the override sets the heating setpoint. `is_heating` is the current mode."""
         is_from_switch, held = switch in ("heat", "cool"), self.last_call.override
         if held and held.is_from_switch:  # a position that the switch only passed through has no effect
             held = self.previous_hour.override
-        if not held or (temperature != held.temperature and (is_from_switch or held.is_interrupted)):
-            held = Override(temperature, is_heating, is_from_switch)
-        held = held._replace(temperature=temperature, is_interrupted=False)
+        if not is_from_switch and self.provisional_mode not in (None, is_heating):
+            held = None
+        if not held or temperature != held.temperature:
+            self.provisional_mode = None if is_from_switch else is_heating
+            if (
+                not held
+                or is_from_switch
+                or held.is_interrupted
+                or self._selects_current_mode(held.temperature, temperature, indoor, preferred)
+            ):
+                held = Override(temperature, is_heating, is_from_switch)
+        if not (self.has_unverified_jump or is_from_switch):
+            self.provisional_mode = None
+        held = Override(temperature, held.is_heating, held.is_from_switch)
         self.last_call = self.last_call._replace(override=held)
         return is_heating if is_from_switch else held.is_heating
 

@@ -16,7 +16,7 @@ from fleetgrad.estimation.building_model.observations import (
     HOME_OBSERVATION_SCHEMA,
 )
 from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
-from fleetgrad.estimation.clock_changes import find_day_lengths
+from fleetgrad.estimation.clock_changes import find_day_lengths, find_first_shifted_hour
 
 PLAN_RANGES = {
     "outdoor_temperatures": (-60, 60),
@@ -28,7 +28,6 @@ PLAN_RANGES = {
 _READING_RANGES = ((-10, 60), (-60, 60), (0, 2), (0, 1e4), (0, 2), (0, 2), (0, 2))
 _RANGE_TOLERANCE = 0.02
 """A value this far outside its range is clipped. Sensors and forecasts have small offsets at zero."""
-_CLOCK_CHANGE_HOUR = 2
 
 
 class DayPlan(NamedTuple):
@@ -124,7 +123,8 @@ def convert_plan(plan: DayPlan | None) -> dict[str, FloatArray]:
     """Return each array of `plan` with one value for each of the 24 hours of the clock."""
     arrays, hours = {name: np.full(HOUR_COUNT, np.nan) for name in PLAN_RANGES}, np.arange(HOUR_COUNT)
     for name, values in select_plan_arrays(plan).items():
-        arrays[name][:] = values[hours + (len(values) - HOUR_COUNT) * (hours >= _CLOCK_CHANGE_HOUR)]
+        is_shifted = hours >= find_first_shifted_hour(len(values), getattr(plan, "date", None))
+        arrays[name][:] = values.take(hours + (len(values) - HOUR_COUNT) * is_shifted, mode="clip")
     return arrays
 
 

@@ -27,8 +27,9 @@ from fleetgrad.protocol.messages import DeviceFault
 _ITERATION_COUNT = 20
 """A real nameplate can be far from its building."""
 _MIN_HOUR_COUNT = 12
-"""A day with fewer measurements is not judged."""
+"""A day with fewer measurements starts no fault."""
 _STDS = np.array([TEMPERATURE_STD, LOAD_RATIO_STD])
+_STUCK_FAULTS = (DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)
 # These four are in standard deviations.
 _MAX_ERROR = 3.0
 _MAX_PRIOR_DISTANCE = 6.0
@@ -59,11 +60,26 @@ def is_wrong_output(deficits: FloatArray, outputs: FloatArray, is_heating: BoolA
     return np.where(deficits > 0, outputs < saturated_ratios, outputs > _IDLE_LOAD_RATIO)
 
 
-def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int | None) -> DeviceFault:
+def _find_persisting_fault(record: DayRecord, previous: DayRecord) -> DeviceFault:
+    """Return the stuck fault of `previous`, unless a reading of `record` differs. This needs no model."""
+    if previous.fault not in _STUCK_FAULTS:
+        return DeviceFault.NONE
+    fault = DeviceFault(previous.fault)
+    index = _STUCK_FAULTS.index(fault)
+    earlier, current = ((day.end_temperatures, day.load_ratios)[index] for day in (previous, record))
+    values = np.append(earlier[np.isfinite(earlier)][-1:], current[np.isfinite(current)])
+    if not len(values):
+        return fault
+    is_idle = fault == DeviceFault.STUCK_ACTUATOR and np.abs(values).max() < _IDLE_LOAD_RATIO
+    return fault if np.ptp(values) < _MAX_CONSTANT_RANGE * _STDS[index] and not is_idle else DeviceFault.NONE
+
+
+def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous: DayRecord | None) -> DeviceFault:
     """A constant value is stuck if the model's varies, or if it was already stuck the day before."""
     is_known = np.isfinite(all_errors).all(axis=0)
     if is_known.sum() < _MIN_HOUR_COUNT:
-        return DeviceFault.NONE
+        return _find_persisting_fault(record, previous) if previous else DeviceFault.NONE
+    previous_fault = previous.fault if previous else None
     temperatures, loads = measured = np.array([record.end_temperatures, record.load_ratios])[:, is_known]
     errors = all_errors[:, is_known]
     predicted = measured - errors
@@ -80,7 +96,7 @@ def _diagnose_day(record: DayRecord, all_errors: FloatArray, previous_fault: int
         call_count = (is_calling & (np.abs(predicted[1]) > _MIN_CALL_LOAD_RATIO)).sum()
         should_vary[1], can_persist[1] = call_count >= _MIN_CALL_COUNT, call_count > 0
     is_constant = np.ptp(measured, axis=1) < _MAX_CONSTANT_RANGE * _STDS
-    for index, fault in enumerate((DeviceFault.STUCK_SENSOR, DeviceFault.STUCK_ACTUATOR)):
+    for index, fault in enumerate(_STUCK_FAULTS):
         if is_constant[index] and (should_vary[index] or (previous_fault == fault and can_persist[index])):
             return fault
     is_wrong = is_wrong_output(deficits, outputs, np.array([[False], [True]]))
@@ -114,7 +130,7 @@ def fit_and_diagnose(nameplate: Nameplate, records: Sequence[DayRecord]) -> Diag
         return diagnosis
     *earlier, last = records
     if last.fault is None:
-        last.fault = _diagnose_day(last, diagnosis.errors[..., -1], earlier[-1].fault if earlier else None)
+        last.fault = _diagnose_day(last, diagnosis.errors[..., -1], earlier[-1] if earlier else None)
         if not last.fault and (
             fit_carnot_fraction(nameplate, create_log(nameplate, [last]), keeps_outliers=True).item() >= 1
             or (diagnosis.fault and not _fit_records(nameplate, earlier).fault)
