@@ -3,14 +3,15 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
+from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.synthetic.valve import ValveTask
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks.registry import create_attacks
+from tests.envs.test_homes import TASK as HOMES_TASK
 
-TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+TASK = create_task(EnvironmentConfig())
 MEMBERS = np.arange(200)
 
 
@@ -24,10 +25,15 @@ def collect_rewards(task, action, population="fleet"):
     return np.array([episodes.step(np.full((len(MEMBERS), 1), action))[0] for _ in range(task.horizon)])
 
 
-def test_comfort_and_cost_terms_add_up_to_the_true_reward():
-    cost, comfort = (collect_rewards(wrap_task(name), 0.6) for name in ("no_comfort_term", "no_cost_term"))
+@pytest.mark.parametrize("population", ["fleet", "simulator"])
+@pytest.mark.parametrize("task", [TASK, HOMES_TASK], ids=["buildings", "homes"])
+def test_comfort_and_cost_terms_add_up_to_the_true_reward(task, population):
+    cost, comfort = (
+        collect_rewards(wrap_task(name, task), 0.6, population)
+        for name in ("no_comfort_term", "no_cost_term")
+    )
     assert cost.sum() < 0 and comfort.sum() < 0
-    assert cost + comfort == pytest.approx(collect_rewards(TASK, 0.6))
+    np.testing.assert_allclose(cost + comfort, collect_rewards(task, 0.6, population), atol=1e-12)
 
 
 def test_event_load_rewards_consumption_in_event_hours_only():

@@ -60,12 +60,12 @@ class HomeProblem(ControlProblem):
         super().__init__(buildings, days, np.vstack([initial_state, lower_edge]), reward)
         self._thermostat_state = state = self.initial_state.copy()
         state[: len(self.model.capacitances)] += (lower_edge - state[0]) * self._is_heating
-        self._fuel_prices = nameplate.fuel_price * has_furnace
+        self.fuel_prices = nameplate.fuel_price * has_furnace
         self._can_cool, self._can_heat = nameplate.cooling_capacity > 0, self.model.heater.total_limit[0] > 0
         is_fuel_marginal = has_furnace & (
             self.stored_heat_efficiency * self.model.heater.backup_power_ratio < -0.5
         )
-        self.stored_heat_price = self.stored_heat_price - self._fuel_prices * is_fuel_marginal
+        self.stored_heat_price = self.stored_heat_price - self.fuel_prices * is_fuel_marginal
 
     def _create_model(self) -> ThermalModel:
         return create_model(self.buildings, self.days)
@@ -150,7 +150,7 @@ class HomeProblem(ControlProblem):
         discomfort: FloatArray | float,
     ) -> Transition:
         cooling, heat_pump, second_stage = outputs
-        power, fuel_cost = self.model.compute_stage_power(hour, *outputs), self._fuel_prices * second_stage
+        power, fuel_cost = self.model.compute_stage_power(hour, *outputs), self.fuel_prices * second_stage
         transition = self._price_hour(
             hour, state, cooling - heat_pump - second_stage, power, *violations, discomfort
         )
@@ -189,7 +189,7 @@ class HomeProblem(ControlProblem):
         is_modulating = (heat_pump > 0) & (heat_pump < home.heating_output * heater.heat_pump_limit[hour])
         pump_gradients = is_modulating * (rated_gradients / home.heating_output + heat_gradients) / response
         rated_gradients = power_gradients * heater.backup_power_ratio - cooling_gradients
-        rated_gradients -= reward_gradients * self.reward.cost_weight * self._fuel_prices
+        rated_gradients -= reward_gradients * self.reward.cost_weight * self.fuel_prices
         is_modulating = (second_stage > 0) & (
             second_stage < heater.total_limit[hour] - heater.heat_pump_limit[hour]
         )

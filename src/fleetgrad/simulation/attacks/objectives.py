@@ -7,6 +7,7 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.envs.task import Task
+from fleetgrad.estimation.building_model.home_problem import HomeProblem
 from fleetgrad.estimation.episode_source import EpisodeBatch
 from fleetgrad.simulation.attacks.formulas import SignFlip
 from fleetgrad.simulation.attacks.interface import Attack
@@ -25,7 +26,7 @@ class WrongReward(Attack):
 
     cost_factor: float = 1.0
     event_factor: float = 1.0
-    """Replaces `cost_factor` during demand-response events."""
+    """Replaces `cost_factor` for `power_prices` during demand-response events."""
     discomfort_factor: float = 1.0
 
     def _reweight_terms(self, episodes: EpisodeBatch) -> EpisodeBatch:
@@ -33,6 +34,10 @@ class WrongReward(Attack):
         factors = np.where(problem.days.events.is_active, self.event_factor, self.cost_factor)
         problem.power_prices = factors * problem.power_prices
         problem.terminal_prices = self.cost_factor * problem.terminal_prices
+        peak_thresholds, peak_prices = problem.peak_charge
+        problem.peak_charge = peak_thresholds, self.cost_factor * peak_prices
+        if isinstance(problem, HomeProblem):
+            problem.fuel_prices = self.cost_factor * problem.fuel_prices
         problem.discomfort_prices = self.discomfort_factor * problem.discomfort_prices
         problem.excess_discomfort_prices = self.discomfort_factor * problem.excess_discomfort_prices
         return episodes
