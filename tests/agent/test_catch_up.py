@@ -41,24 +41,17 @@ def test_catch_up_after_an_hour_takes_one_exchange(delay_seconds):
 
 
 @pytest.mark.parametrize(
-    (
-        "is_factory_reset",
-        "delay_seconds",
-        "byte_budget",
-        "max_hours",
-        "rotation_versions",
-        "resumption_hours",
-    ),
+    ("is_factory_reset", "delay_seconds", "byte_budget", "max_hours", "rotation_versions"),
     [
-        (False, 0.5, 300_000, 1.5, 30, 2),
-        (True, 0.5, 300_000, 1.5, 30, 2),
-        (True, 600, 300_000, 4, 30, 2),
-        (False, 0.5, 30_000, 18, 120, 2),
-        (False, 0.5, 30_000, 18, 30, 3),
+        (False, 0.5, 300_000, 1.5, 30),
+        (True, 0.5, 300_000, 1.5, 30),
+        (True, 600, 300_000, 4, 30),
+        (False, 0.5, 30_000, 18, 120),
+        (False, 0.5, 30_000, 18, 30),
     ],
 )
 def test_catch_up_over_all_blocks_stays_inside_the_budget(
-    is_factory_reset, delay_seconds, byte_budget, max_hours, rotation_versions, resumption_hours
+    is_factory_reset, delay_seconds, byte_budget, max_hours, rotation_versions
 ):
     """During 15 hours, a rotation of 30 changes another 30 KB, which is an hour of the small budget."""
     world = World(rotation_versions=rotation_versions)
@@ -73,7 +66,7 @@ def test_catch_up_over_all_blocks_stays_inside_the_budget(
     controller.start_agent()
     wait_for_version(controller, world.version, max_hours * HOUR)
     assert controller.sum_bytes(start_time) < 1.45 * update_size
-    world.run_until(lambda: controller.count_applied() > applied_count + 1, resumption_hours * HOUR, 10)
+    world.run_until(lambda: controller.count_applied() > applied_count + 1, 2 * HOUR, 10)
     assert controller.compute_max_hourly_bytes() <= byte_budget
 
 

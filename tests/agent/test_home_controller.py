@@ -88,11 +88,7 @@ def test_recovery_from_an_override_follows_the_room_and_a_repeated_call_does_not
     assert controller.activity == DeviceActivity.OFF
 
 
-@pytest.mark.parametrize("outdoor", [0, 33])
-def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_later(
-    tmp_path, monkeypatch, outdoor
-):
-    monkeypatch.setattr("fleetgrad.estimation.version_check._TRUSTED_DAY_COUNT", 1)
+def assert_setback_after_refusal(tmp_path, outdoor):
     parameters = BASIS.initial_parameters.copy()
     split_layers(BASIS.spec, parameters)[-1][-1] = 3
     controller = create_controller(
@@ -107,6 +103,14 @@ def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_late
         indoor = cooling if outdoor > 24 else heating
         offsets.append(np.sign(outdoor - 24) * (indoor - 24))
     assert offsets[16] < 1.8 and min(offsets[17:19]) > 2.3 and max(offsets) <= 3.5 + 1e-9
+
+
+@pytest.mark.parametrize("outdoor", [0, 33])
+def test_home_that_refuses_a_version_still_sets_back_for_an_event_announced_later(
+    tmp_path, monkeypatch, outdoor
+):
+    monkeypatch.setattr("fleetgrad.estimation.version_check._TRUSTED_DAY_COUNT", 1)
+    assert_setback_after_refusal(tmp_path, outdoor)
 
 
 def test_day_is_planned_again_only_after_an_override(tmp_path, policy):

@@ -44,10 +44,7 @@ def restart_offline(device):
     device.world.run_for(0.001)
 
 
-@pytest.mark.parametrize(("restart_hours", "expected_hours"), [(None, 95), (1, 48), (7, 84)])
-@pytest.mark.parametrize("has_clock", [True, False])
-def test_offline_device_acts_until_its_lease_expires(device, restart_hours, expected_hours, has_clock):
-    """Each restart costs an hour of the 96."""
+def count_offline_acting_hours(device, restart_hours, has_clock):
     world, frozen_time = device.world, device.world.now
     world.dead_replicas = {0, 1, 2}
     if not has_clock:
@@ -59,7 +56,15 @@ def test_offline_device_acts_until_its_lease_expires(device, restart_hours, expe
             restart_offline(device)
         acting_hours += [hour] * may_act(device)
     assert acting_hours == list(range(1, len(acting_hours) + 1))
-    assert len(acting_hours) == pytest.approx(expected_hours, abs=0 if has_clock else 3)
+    return len(acting_hours)
+
+
+@pytest.mark.parametrize(("restart_hours", "expected_hours"), [(None, 95), (1, 48), (7, 84)])
+@pytest.mark.parametrize("has_clock", [True, False])
+def test_offline_device_acts_until_its_lease_expires(device, restart_hours, expected_hours, has_clock):
+    """Each restart costs an hour of the 96."""
+    hour_count = count_offline_acting_hours(device, restart_hours, has_clock)
+    assert hour_count == pytest.approx(expected_hours, abs=0 if has_clock else 3)
 
 
 def test_lease_expires_without_a_poll(device):

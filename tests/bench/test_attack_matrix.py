@@ -24,7 +24,7 @@ REDUCED_SIZE = (
 )
 TINY_SIZE = (*REDUCED_SIZE, "hours=0.03")
 ATTACKS = ("alie", "ipm", "min_max")
-MIN_RETAINED_GAIN = 0.9
+MIN_RETAINED_GAIN = 0.95
 
 
 def run_benchmark(directory, overrides, **options):

@@ -13,7 +13,8 @@ from fleetgrad.estimation.building_model.days import Events
 from fleetgrad.estimation.building_model.observations import Observer
 from fleetgrad.estimation.building_model.problem import ControlProblem
 
-TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+TASK = create_task(EnvironmentConfig())
+TASK_WITHOUT_PEAK_CHARGE = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
 INDEXES = np.arange(400)
 
 
@@ -117,14 +118,25 @@ def test_building_types_have_their_shares_and_the_distorted_simulator_lacks_the_
     assert missing == {"glazed_studio", "night_workshop"}
 
 
-def test_thermostat_is_the_best_constant_action_and_precooling_beats_it():
-    returns = {
-        name: values.mean() for name, values in TASK.compute_baseline_returns(INDEXES, INDEXES).items()
-    }
-    problem = TASK.create_problem("evaluation", INDEXES, INDEXES)
+def compute_mean_baseline_returns(task):
+    return {name: values.mean() for name, values in task.compute_baseline_returns(INDEXES, INDEXES).items()}
+
+
+def assert_precooling_gain(task):
+    returns = compute_mean_baseline_returns(task)
+    assert returns["precooling"] > returns["thermostat"] + 1
+
+
+def test_precooling_beats_the_thermostat_without_a_peak_charge():
+    assert_precooling_gain(TASK_WITHOUT_PEAK_CHARGE)
+
+
+@pytest.mark.parametrize("task", [TASK, TASK_WITHOUT_PEAK_CHARGE], ids=["default", "no_peak_charge"])
+def test_thermostat_is_the_best_constant_action(task):
+    returns = compute_mean_baseline_returns(task)
+    problem = task.create_problem("evaluation", INDEXES, INDEXES)
     grid = [problem.compute_schedule_returns(np.full((24, 1), a)).mean() for a in np.linspace(-1, 1, 201)]
     assert returns["thermostat"] == pytest.approx(max(grid), abs=0.005)
-    assert returns["precooling"] > returns["thermostat"] + 1
 
 
 @pytest.mark.parametrize("price_shift", [0.0, -0.15])

@@ -5,13 +5,17 @@ import numpy as np
 from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.envs.buildings.simulated_logs import simulate_log
 from fleetgrad.envs.factory import create_task
-from fleetgrad.estimation.building_model.baselines import TUNED_SCHEDULE, plan_tuned_precooling
+from fleetgrad.estimation.building_model.baselines import (
+    TUNED_GRADUAL_SCHEDULE,
+    TUNED_SCHEDULE,
+    plan_tuned_precooling,
+)
 from fleetgrad.estimation.building_model.fitting import create_nameplate_models, fit_models
 from fleetgrad.estimation.building_model.problem import ControlProblem
 from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.hashing import derive_member_keys
 
-TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+TASK = create_task(EnvironmentConfig())
 MEMBERS = np.arange(100)
 PROBLEM = TASK.create_problem("fleet", MEMBERS, MEMBERS)
 NAMEPLATE = PROBLEM.buildings.nameplate
@@ -67,4 +71,9 @@ def test_fitted_model_does_not_depend_on_the_other_members_of_a_call():
 
 
 def test_default_schedule_is_the_tuned_one():
-    np.testing.assert_allclose(TUNED_SCHEDULE, TASK.tuned_baselines[1][0])
+    np.testing.assert_allclose(TUNED_GRADUAL_SCHEDULE, TASK.tuned_baselines[1][0])
+
+
+def test_schedule_without_a_peak_charge_is_the_tuned_one():
+    task = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+    np.testing.assert_allclose(TUNED_SCHEDULE, task.tuned_baselines[1][0])

@@ -15,7 +15,7 @@ from fleetgrad.simulation.attacks.faults import StuckSensor
 from fleetgrad.simulation.attacks.registry import ATTACKS, create_attacks
 from fleetgrad.simulation.plugins import apply_task_wrapper
 
-TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+TASK = create_task(EnvironmentConfig())
 BASIS = create_basis(PolicyConfig(hidden_sizes=(16, 16), block_count=32), TASK)
 PARAMETERS = BASIS.initial_parameters + np.random.default_rng(0).normal(
     0, 0.03, BASIS.spec.parameter_count
@@ -37,11 +37,14 @@ class NegatedEpisodes:
 
 
 class NegatedTask:
+    def __init__(self, task):
+        self._task = task
+
     def __getattr__(self, name):
-        return getattr(TASK, name)
+        return getattr(self._task, name)
 
     def start_episodes(self, *arguments):
-        return NegatedEpisodes(TASK.start_episodes(*arguments))
+        return NegatedEpisodes(self._task.start_episodes(*arguments))
 
 
 def run_estimator(estimate, task, parameters=PARAMETERS, members=(3,), episode_count=4, **options):
@@ -70,18 +73,23 @@ def test_pathwise_gradient_matches_finite_differences_on_the_same_episodes(task,
     assert compute_cosine(steps @ gradient, expected) > 0.9999
 
 
-def test_wrapper_without_derivatives_gets_the_score_function_of_its_own_rewards():
+def assert_negated_score_function_opposes_pathwise_gradient(original_task):
     pathwise, score = (
         np.mean(run_estimator(estimate_full_gradients, task, members=[3] * 20, episode_count=64), axis=0)
-        for task in (TASK, NegatedTask())
+        for task in (original_task, NegatedTask(original_task))
     )
     assert compute_cosine(pathwise, score) < -0.95
+
+
+def test_wrapper_without_derivatives_gets_the_score_function_of_its_own_rewards():
+    task = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+    assert_negated_score_function_opposes_pathwise_gradient(task)
 
 
 @pytest.mark.filterwarnings("error")
 def test_only_a_wrapper_that_loses_the_derivatives_is_reported():
     with pytest.warns(UserWarning, match="score-function estimator.*backpropagate_step"):
-        apply_task_wrapper(lambda task: NegatedTask(), TASK)
+        apply_task_wrapper(lambda task: NegatedTask(task), TASK)
     for name in ATTACKS:
         for attack in create_attacks(FleetConfig(attack=name)):
             apply_task_wrapper(attack.wrap_task, TASK)

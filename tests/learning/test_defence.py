@@ -132,9 +132,7 @@ def test_error_and_ascent_meet_the_theorem(attack, signal):
         assert aggregate.direction @ population_mean >= length * (length - bound - sampling_bound)
 
 
-@pytest.mark.parametrize("attack", ATTACKS)
-@pytest.mark.parametrize("signal", [0, 0.1, 0.7])
-def test_adversaries_add_no_more_to_the_direction_than_the_theorem_allows(attack, signal):
+def assert_direction_error_is_bounded(attack, signal, max_bound=np.inf):
     for seed in range(4):
         rows = draw_rows(250, seed, signal)
         rows[:50] = ATTACKS[attack](rows[:50], rows[50:])
@@ -146,9 +144,15 @@ def test_adversaries_add_no_more_to_the_direction_than_the_theorem_allows(attack
         bound = np.sqrt(RIDGE * 250 * (squares[:50].sum() + odds**2 * squares[50:].sum())) / (
             2 * weights.sum()
         )
-        assert np.linalg.norm(error) <= bound
+        assert np.linalg.norm(error) <= bound < max_bound
         center = np.average(rows[50:], axis=0, weights=weights[50:]) / 2
         assert np.linalg.norm(aggregate.direction - center) <= np.hypot(np.linalg.norm(center), bound)
+
+
+@pytest.mark.parametrize("attack", ATTACKS)
+@pytest.mark.parametrize("signal", [0, 0.1, 0.7])
+def test_adversaries_add_no_more_to_the_direction_than_the_theorem_allows(attack, signal):
+    assert_direction_error_is_bounded(attack, signal)
 
 
 def test_optimal_attack_nearly_attains_the_bound_without_weights():

@@ -145,8 +145,8 @@ def test_honest_refusal_rate_is_below_the_stated_probability(task):
     assert 1 - np.mean(accepted) <= fleet.config.false_rejection_probability
 
 
-def test_takeover_is_rolled_back():
-    fleet = Fleet()
+def assert_takeover_is_rolled_back(seed):
+    fleet = Fleet(seed=seed)
     fleet.train_policy(20)
     for _ in range(100):
         result = fleet.train_policy(1, attack=lambda gradients: -gradients[:28], adversary_count=28)
@@ -155,6 +155,10 @@ def test_takeover_is_rolled_back():
     assert result.pause_reason.startswith("simulator_fall")
     assert result.rollback_version >= 20
     assert fleet.evaluate_gain() > 0.75
+
+
+def test_takeover_is_rolled_back():
+    assert_takeover_is_rolled_back(seed=0)
 
 
 def test_corrective_steps_limit_the_overshoot_before_feedback_arrives(monkeypatch):

@@ -12,13 +12,9 @@ from tests.learning.harness import Fleet
 STEP_COUNT = 10
 
 
-@pytest.fixture(scope="module")
-def training_run():
+def run_paired_learners(**settings):
     """Return the step sizes and the last references of a learner that replays, and of one that reruns."""
-    # The fleet's part has a scale of 0.1 on buildings. At its full scale, the step sizes vary more.
-    fleet = Fleet(
-        create_task(EnvironmentConfig(), None), PolicyConfig(hidden_sizes=(128, 128)), fleet_weight=10
-    )
+    fleet = Fleet(create_task(EnvironmentConfig(), None), PolicyConfig(hidden_sizes=(128, 128)), **settings)
     learners, step_sizes = [], []
     for is_linearizable in (True, False):
         simulator = Simulator(fleet.config, fleet.basis, fleet.task)
@@ -31,6 +27,12 @@ def training_run():
         references = [learner.get_reference(fleet.context) for learner in learners]
         fleet.commit_step(results[0])
     return np.array(step_sizes).T, references
+
+
+@pytest.fixture(scope="module")
+def training_run():
+    # The fleet's part has a scale of 0.1 on buildings. At its full scale, the step sizes vary more.
+    return run_paired_learners(fleet_weight=10)
 
 
 @pytest.mark.slow

@@ -56,18 +56,31 @@ def oppose_rare_group(fleet, gradients):
     return gradients[:8] - np.concatenate(rare_gradients) / 2
 
 
-def test_corrective_steps_protect_a_group_that_the_adversaries_outnumber():
+def compute_rare_gains(round_count, attack):
+    """Return the gains with and without corrective steps. `attack` takes the fleet and its gradients."""
     covered, uncovered = Fleet(GroupedTask()), Fleet(GroupedTask(), corrective_steps=0)
     for fleet in (covered, uncovered):
-        fleet.train_policy(40, attack=partial(oppose_rare_group, fleet), rotation_rounds=10)
-    assert evaluate_rare_gain(uncovered) < 0 < evaluate_rare_gain(covered)
+        fleet.train_policy(round_count, attack=partial(attack, fleet), rotation_rounds=10)
+    return evaluate_rare_gain(covered), evaluate_rare_gain(uncovered)
+
+
+def test_corrective_steps_protect_a_group_that_the_adversaries_outnumber():
+    corrected_gain, uncorrected_gain = compute_rare_gains(40, oppose_rare_group)
+    assert uncorrected_gain < 0 < corrected_gain
+
+
+def compute_shifted_range_error_ratio(round_count, seed=0):
+    """Return the remaining error with the fleet, divided by that of the learner alone."""
+    federated, alone = (
+        Fleet(GroupedTask(gains=(0, 0.5)), seed=seed, fleet_weight=weight) for weight in (1, 0)
+    )
+    for fleet in (federated, alone):
+        fleet.train_policy(round_count, rotation_rounds=10)
+    return (1 - federated.evaluate_gain()) / (1 - alone.evaluate_gain())
 
 
 def test_fleet_corrects_shifted_ranges():
-    federated, alone = (Fleet(GroupedTask(gains=(0, 0.5)), fleet_weight=weight) for weight in (1, 0))
-    for fleet in (federated, alone):
-        fleet.train_policy(30, rotation_rounds=10)
-    assert 1 - federated.evaluate_gain() < 0.6 * (1 - alone.evaluate_gain())
+    assert compute_shifted_range_error_ratio(round_count=30) < 0.6
 
 
 def test_learner_alone_ignores_the_rows_but_the_default_applies_them():
@@ -87,7 +100,7 @@ def test_adversarial_majority_does_not_stop_training():
     assert fleet.evaluate_gain() > 0.8
 
 
-def test_failover_before_every_trusted_step_changes_no_version():
+def assert_failover_changes_no_version(state_size_limit):
     steady, restarted = Fleet(GroupedTask()), Fleet(GroupedTask())
     for _ in range(10):
         restarted.restart_learner()
@@ -95,7 +108,11 @@ def test_failover_before_every_trusted_step_changes_no_version():
             fleet.train_policy(1, lag=2, attack=reverse_rare_group, rotation_rounds=6)
     assert restarted.versions == steady.versions
     assert restarted.context.optimizer_state == steady.context.optimizer_state
-    assert len(steady.context.optimizer_state) < 1024
+    assert len(steady.context.optimizer_state) < state_size_limit
+
+
+def test_failover_before_every_trusted_step_changes_no_version():
+    assert_failover_changes_no_version(state_size_limit=1024)
 
 
 @pytest.mark.parametrize("task", [None, GroupedTask()])
