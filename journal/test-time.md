@@ -28,7 +28,7 @@ attack matrix, at 65 s together.
 ## Tests that depend on their seed
 
 With OpenBLAS's AVX-512 kernels, three seeded learning tests failed, because other rounding acts like another seed. `make test` now selects the AVX2 kernels.
-That makes the runs repeatable, but two limits remain marginal. They were not loosened.
+That makes the runs repeatable, but two limits remain marginal. The second [had been loosened](recorded-25-shifted-ranges-limit.md) before.
 
 | Test | Limit | Seeds 0 to 7 |
 |---|---|---|

@@ -1,0 +1,18 @@
+# recorded-27: Two learning tests fail on some seeds (open)
+
+Found by the project's earlier work. The Makefile pins the BLAS kernels, since other rounding acts like another seed. With those kernels:
+
+| Seed | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| Takeover: restored gain (above 0.75) | 0.774 | 0.827 | 0.796 | 0.772 | 0.785 | **0.741** | 0.985 | 0.789 |
+| Takeover: restored version (at least 20) | 36 | 38 | 40 | 31 | 39 | 39 | **16** | 37 |
+| Shifted ranges: error ratio (below 0.6) | 0.390 | **0.628** | 0.502 | 0.551 | **0.657** | 0.513 | 0.5996 | **0.752** |
+
+**Cause, for the takeover.** All eight runs roll back, from a gain of 0.97 to 0.99 before the attack. A rollback restores the latest safe version, which may
+have lost about an eighth of the gain on the simulator (`_SAFE_LOSS_RATIO` times `_GAIN_TOLERANCE`). The test's simulator has its optimum at 0.4, and the fleet
+at 0.5. By calculation, that loss leaves the fleet a gain of about 0.77, so the limit is almost at the design's own threshold. Seed 6 fails another assertion:
+it restores a version from before the attack, which is the best result of the eight.
+
+**Cause, for shifted ranges.** The mean ratio, 0.57, is almost the limit, and the test's seed is the best of the eight. Why the fleet corrects no more is unknown.
+
+**Status.** No fix was tried, and the kernels remain pinned. The two `..._on_every_seed` tests in tests/known_issues/test_loosened_limits.py are expected to fail.

@@ -1,0 +1,11 @@
+# recorded-28: Tests of the replay and of homes avoid the defaults (open)
+
+Found by the project's earlier work. The strict forms fail:
+
+| Strict form | Measured |
+|---|---|
+| At the default `fleet_weight`, replayed step sizes are within 3% of a rerun's, with a correlation above 0.9 | 7.9% shorter (4.19 against 4.55), with a correlation of 0.80 |
+| With the default `_TRUSTED_DAY_COUNT`, a home that refuses a version has an offset above 2.3 K in an event | 2.21 K, both when heating and when cooling. A log of under 7 days limits the change of each action, by design |
+| A limited recovery starts no home's resistance heater | See [recorded-22](recorded-22-recovery-starts-the-heater.md), which has its own expected failure |
+
+**Status.** No fix was tried for the first two. Their looser tests remain, and the strict forms are expected failures in tests/known_issues/test_loosened_limits.py.
