@@ -44,6 +44,9 @@ A run on the small task of `experiments/fleet_cycles.py`, with 20.8% hostile row
 - Seeded runs change. Honest `year.toml` and `homes.toml` pause two more rounds in the first 7 minutes, while the fleet grows.
 - Small rounds pause more, since 26 honest and 26 hostile rows look like 52 honest ones. Of 240 rounds with 15% of the devices online, 15 pause with 750 online (before: 0), 69 with 400 (2) and 66 with 200 (4).
   With windows of half the length, and so twice the submissions, the last two are 4 and 0. The defaults stay, because paused rows are applied in the next version.
+- An honest daily cycle still commits 2,877 of 2,880 rounds.
+- The demo on six shared cores committed 90 versions of 120 in both of two runs, and release 0.6.0 committed 117 in one. The returns were -3.027, -3.005 and -3.009.
+  The probable cause is this bound, on a live fleet whose rows arrive unevenly. We did not isolate it.
 - On one seed each, `carrier_outage` and `honest_carrier_outage` paused 0 and 2 rounds during the outage (the goal is 1), and 3 when the fleet returned. With 750 online, they paused 6 and 4 during it.
 
 **Left.** The estimate is too high for up to two windows after the honest fleet suddenly shrinks. In a pause of several windows, the rows of different adversaries accumulate for the first version after it.

@@ -22,6 +22,6 @@ One run each, with ten agents. CPU seconds are of the whole simulation, on a loa
 | The same under `optimal_reversal`, 72 | -134, and as low as -460 from round 20 | -137, and at least -146 from round 20 | 430 | 634 |
 | CartPole, 60, 9001 | 500 | 500 | 797 | 1,044 |
 | Acrobot, 60, 9001 | -77 in the manual | -85 | | 620 |
-| LunarLander, 84, 9002 | 257 to 274 in the manual | 260, after one evaluation of -18 | | 1,402 |
+| LunarLander, 84, 9002 | 274 | 260, after one evaluation of -18 | 906 | 1,402 |
 
 With the small network and slow links of [recorded-6](recorded-6-false-rollbacks.md), where the learner dominates, a run takes 8 to 10 times the CPU time.
