@@ -3,14 +3,16 @@
 import subprocess
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
+from fleetgrad.config.migration import migrate_job
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.synthetic.valve import ValveTask
 from fleetgrad.errors import InputError
-from fleetgrad.learning.margin import check_job_margin
+from fleetgrad.learning.margin import check_job_margin, check_update_margin
 from fleetgrad.learning.modes import TrustedMode, choose_mode
 
 PENDULUM = "environment.name=Pendulum-v1"
@@ -30,6 +32,7 @@ def is_trusted(job):
         [PENDULUM],
         [PENDULUM, "environment.member_options.g=[8, 12]"],
         [VALVE, "environment.options.declares_ranges=true"],
+        [VALVE, "environment.simulator.is_exact=true"],
     ],
 )
 def test_job_whose_simulator_covers_the_fleet_gets_trusted_steps(overrides):
@@ -42,6 +45,7 @@ def test_job_whose_simulator_covers_the_fleet_gets_trusted_steps(overrides):
     ("overrides", "expected_remedy"),
     [
         ([VALVE], "simulator_ranges"),
+        ([PENDULUM, "environment.simulator.is_exact=false"], "simulator.ranges"),
         ([PENDULUM, "environment.simulator_options.g=5"], "simulator.ranges"),
         (["environment.simulator.mismatch=0.5"], "simulator.ranges"),
         (["learning.corrective_steps=0"], "at least 1"),
@@ -53,6 +57,52 @@ def test_job_without_trusted_steps_is_refused_unless_it_waives_the_margin(overri
     job = load_scenario(None, [*overrides, "learning.requires_margin=false"]).job
     check_job_margin(job)
     assert not is_trusted(job)
+
+
+def read_stored_job(job, is_from_earlier_release=False):
+    table = msgspec.json.decode(msgspec.json.encode(job.apply_defaults(1, 8)))
+    if is_from_earlier_release:
+        del table["environment"]["simulator"]["is_exact"], table["learning"]["requires_margin"]
+    return migrate_job(table)
+
+
+def update_job(current, overrides):
+    requested = load_scenario(None, overrides).job
+    job = requested.inherit_defaults(current)
+    check_update_margin(requested, current, create_task(job.environment))
+    return read_stored_job(job)
+
+
+@pytest.mark.parametrize("is_from_earlier_release", [False, True])
+def test_stored_gymnasium_job_keeps_its_mode_until_an_update_changes_it(is_from_earlier_release, caplog):
+    stored = read_stored_job(load_scenario(None, [PENDULUM]).job, is_from_earlier_release)
+    updated = update_job(stored, [PENDULUM, "learning.step_size=1.5"])
+    assert is_trusted(stored) == is_trusted(updated) == (not is_from_earlier_release)
+    assert ("is_exact=false" in caplog.text) == is_from_earlier_release
+    for override in ("environment.simulator.is_exact=true", "environment.simulator.ranges.g=[8, 12]"):
+        assert is_trusted(update_job(updated, [PENDULUM, override]))
+    waiver = ["environment.simulator.is_exact=false", "learning.requires_margin=false"]
+    assert not is_trusted(update_job(update_job(updated, [PENDULUM, *waiver]), [PENDULUM]))
+
+
+@pytest.mark.parametrize(
+    ("stored_overrides", "overrides"),
+    [
+        ([VALVE], [VALVE]),
+        ([PENDULUM, "environment.member_options.g=[8, 12]"], [PENDULUM]),
+        ([PENDULUM], [PENDULUM, "environment.simulator_options.g=5"]),
+        ([PENDULUM], [PENDULUM, "learning.corrective_steps=0"]),
+    ],
+)
+def test_other_updates_of_an_earlier_release_job_need_the_waiver(stored_overrides, overrides):
+    stored = read_stored_job(load_scenario(None, stored_overrides).job, is_from_earlier_release=True)
+    with pytest.raises(InputError, match="requires_margin=false"):
+        update_job(stored, overrides)
+
+
+def test_is_exact_is_refused_for_buildings():
+    with pytest.raises(InputError, match="is_exact does not apply"):
+        load_scenario(None, ["environment.simulator.is_exact=false"])
 
 
 @pytest.mark.parametrize("command", ["init", "up"])

@@ -42,6 +42,12 @@ class SimulatorConfig(Section, frozen=True):
     """Replaces the task's [low, high] of these parameters."""
     nameplates_file: str = ""
     """CSV with one row per building, or per building of a sample."""
+    is_exact: bool | None = None
+    """Whether a simulator without ranges behaves like the devices, and so is trusted.
+
+    If None, a cluster keeps its committed value. In a new job, a Gymnasium environment is then exact, and a
+    Task decides with `is_simulator_exact`.
+    """
 
     @property
     def is_distorted_fleet(self) -> bool:
@@ -132,13 +138,28 @@ class EnvironmentConfig(Section, frozen=True):
             raise InputError(
                 "homes=true conflicts with heating=false, simulator.mismatch and simulator.diversity"
             )
+        if self.name == BUILDINGS and self.simulator.is_exact is not None:
+            raise InputError(f"simulator.is_exact does not apply to the environment name={self.name!r}")
+        generic_simulator = SimulatorConfig(ranges=self.simulator.ranges, is_exact=self.simulator.is_exact)
         for field in structs.fields(self)[2:]:
             is_building_field = field.name in ("reward", "simulator", "calendar", "heating", "homes")
-            if field.name == "simulator" and self.simulator == SimulatorConfig(ranges=self.simulator.ranges):
+            if field.name == "simulator" and self.simulator == generic_simulator:
                 continue  # any task can have ranges
             is_set = getattr(self, field.name) not in (field.default, {})
             if is_set and is_building_field != (self.name == BUILDINGS):
                 raise InputError(f"{field.name} does not apply to the environment name={self.name!r}")
+
+    @property
+    def has_uniform_options(self) -> bool:
+        """Whether every member of the fleet and of the simulator is created with only `options`."""
+        return not (self.member_options or self.simulator_options or self.simulator.ranges)
+
+    def inherit_defaults(self, committed: "EnvironmentConfig") -> "EnvironmentConfig":
+        """Return a copy that has the committed `simulator.is_exact`, if the scenario omits that key."""
+        if self.simulator.is_exact is not None or self.name != committed.name:
+            return self
+        simulator = structs.replace(self.simulator, is_exact=committed.simulator.is_exact)
+        return structs.replace(self, simulator=simulator)
 
     def resolve_paths(self, directory: Path) -> "EnvironmentConfig":
         """Return a copy whose file names are absolute, taking relative ones from `directory`."""

@@ -34,9 +34,12 @@ def migrate_job(table: dict[str, Any]) -> JobConfig:
     if has_distorted_default_simulator(table):
         table["environment"] = table["environment"] | {"simulator": {}}
     environment = table.get("environment", {})
-    reward = {"peak_charge": 0.0} | environment.get("reward", {})  # the default up to release 0.5.0
-    table["environment"] = environment | {
-        "reward": reward if environment.get("name", BUILDINGS) == BUILDINGS else {}
-    }
+    if environment.get("name", BUILDINGS) == BUILDINGS:
+        reward = {"peak_charge": 0.0} | environment.get("reward", {})  # the default up to release 0.5.0
+        table["environment"] = environment | {"reward": reward}
+    else:
+        # Up to release 0.6.0, a simulator without ranges was never trusted.
+        simulator = {"is_exact": False} | environment.get("simulator", {})
+        table["environment"] = environment | {"reward": {}, "simulator": simulator}
     known_table = _drop_unknown_keys(table, inspect.type_info(JobConfig))
     return msgspec.convert(known_table, JobConfig)

@@ -43,7 +43,8 @@ class JobConfig(Section, frozen=True):
 
     def inherit_defaults(self, committed: "JobConfig") -> Self:
         """Keep the values that a cluster chose for the omitted keys, whichever release created it."""
-        return self.apply_defaults(committed.policy.block_count, committed.learning.episodes_per_gradient)
+        job = replace(self, environment=self.environment.inherit_defaults(committed.environment))
+        return job.apply_defaults(committed.policy.block_count, committed.learning.episodes_per_gradient)
 
 
 class NetworkOutage(Section, frozen=True):

@@ -181,11 +181,11 @@ class GymnasiumTask:
         self._config = config
         self._create_environment = create_environment
         # If all instances are alike they are reused, because creating one can cost more than an episode.
-        self._is_reusable = not (config.member_options or config.simulator_options or config.simulator.ranges)
+        self._is_reusable = config.has_uniform_options
         self._simulator_option_ranges = config.member_options | config.simulator.ranges
         # With `simulator_options`, the simulator differs from every member on purpose.
         self.simulator_ranges = {} if config.simulator_options else self._simulator_option_ranges
-        self.is_simulator_exact = self._is_reusable
+        self.is_simulator_exact = config.has_uniform_options and config.simulator.is_exact is not False
         self._idle_environments: list[Environment] = []
         self._open_environments = {id(sample): sample}
         # Registered here, so that it runs before the exit handlers of the environment's own libraries.
@@ -366,5 +366,7 @@ def create_external_task(config: EnvironmentConfig, scales_by_samples: bool) -> 
     if hasattr(sample, "start_episodes"):
         if ranges:
             sample.simulator_ranges = override_ranges(get_simulator_ranges(sample), ranges)
+        if config.simulator.is_exact not in (None, getattr(sample, "is_simulator_exact", False)):
+            sample.is_simulator_exact = config.simulator.is_exact
         return cast(Task, sample)
     raise InputError(f"name={config.name!r} returned {type(sample).__name__}; expected gymnasium.Env or Task")
