@@ -5,7 +5,7 @@
 **Cause.** Every job without ranges got no trusted steps, also a Gymnasium job whose simulator is the devices' own environment.
 
 **Fix.** That job is now trusted, as is a `Task` with `is_simulator_exact`. `cluster init`, `cluster up` and `training update` refuse the others, and `corrective_steps = 0`, unless `learning.requires_margin = false`.
-Forcing trusted steps on a wrong simulator had halved `valve`'s honest gain.
+Forcing trusted steps on a wrong simulator had halved `valve`'s honest gain. A stored job [keeps its untrusted simulator](margin-1-stored-job-became-trusted.md).
 
 **No rule can keep the margin there.** A tenth of the valves is reverse-acting, and a fifth has the same observations but acts directly. Either group can be the adversaries, and the rows are the same.
 A search over tabular policies kept at most 0.913 of the gain in both cases, although it granted the other devices more than they can gain. This needs a policy without memory, which ours are. It is a search and not a proof.

@@ -20,3 +20,4 @@ Each figure is the lowest coverage over 13 or 14 pairs of versions, with samples
 
 **Cost.** The margin is several times wider on buildings. The trusted version would then hardly advance, which would weaken the rollback, so the t bound still chooses it, and no step changes.
 For the worst pair, that test preferred the worse version in 2.8% of checks on `year.toml` and 4.5% on `homes.toml`.
+An expected failure in `tests/known_issues/test_learning.py` shows it: with lognormal losses, the worse version becomes trusted in 10.9% of checks.

@@ -8,3 +8,4 @@
 Under that attack, `cartpole.toml` on seed 44 now ends at 500 with no rollback. Before, it ended at 79, paused after two.
 
 **Left.** A job with `requires_margin = false`, or a stored one of that kind, has the same check as before.
+In the expected failure in `tests/known_issues/test_learning.py`, 70% adversaries take the gain from 0.98 to -0.13 with no rollback, since the simulator prefers that policy.

@@ -12,3 +12,4 @@
 | After | 500, 500, 500 | 0, 0, 0 | 355 to 413 |
 
 **Left.** A wrong simulator can still roll back falsely, in a job with `requires_margin = false` or a stored one of that kind.
+In the expected failure in `tests/known_issues/test_learning.py`, the simulator's best action is a fifth of the fleet's, and every ninth round is a rollback.

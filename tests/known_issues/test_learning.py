@@ -2,10 +2,16 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.coordinator.entries import OperatorPause
+from fleetgrad.learning.defence.monitor import CONFIDENCE, check_version
+from fleetgrad.learning.optimizer.state import OptimizerState
 from fleetgrad.simulation.runner import simulate_scenario
+from tests.coordinator import test_hostile_participation as participation
+from tests.learning.harness import Fleet, TrackingTask
 
 INVENTORY_PATH = Path(__file__).parents[2] / "scenarios" / "inventory.toml"
 REDUCED_SIZE = [
@@ -14,6 +20,7 @@ REDUCED_SIZE = [
     "fleet.enrolled_count=250",
     "coordinator.min_window_rounds=2",
 ]
+steady_fleet = participation.fleet
 
 
 def compute_inventory_gain(attack):
@@ -29,3 +36,54 @@ def compute_inventory_gain(attack):
 )
 def test_inventory_keeps_the_margin():
     assert compute_inventory_gain("graded_descent") / compute_inventory_gain("none") >= 0.95
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="learning-1: the surplus assumes the last window's honest rows"
+)
+def test_chosen_slots_stay_within_the_bound_directly_after_the_fleet_shrinks(steady_fleet):
+    steady_fleet.honest_agents = participation.HONEST_AGENTS[:400]
+    steady_fleet.run_round(100)
+    assert steady_fleet.violation_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="learning-1: hostile rows of several windows add up in a pause"
+)
+def test_chosen_slots_stay_within_the_bound_after_a_long_pause(steady_fleet):
+    steady_fleet.coordinator.commit(OperatorPause("maintenance"))
+    for _ in range(4 * participation.WINDOW_ROUNDS):
+        steady_fleet.run_round(participation.MAX_ACTIVE_HOSTILE_COUNT)
+    steady_fleet.coordinator.commit(OperatorPause(""))
+    steady_fleet.run_round(0)
+    assert steady_fleet.violation_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-10: a plain t bound chooses the trusted version"
+)
+def test_worse_version_rarely_becomes_trusted_if_a_few_episodes_have_most_of_the_loss():
+    state, trusted = OptimizerState(9, 0, 5, 5), np.ones(256)
+    samples = np.random.default_rng(0).lognormal(-2, 2, (2000, 256)) - 0.9  # their mean is 0.1
+    checks = [check_version(state, 9, np.array([trusted - losses, trusted, trusted])) for losses in samples]
+    assert np.mean([check.state.trusted_version == 5 for check in checks]) >= CONFIDENCE
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-4: an untrusted simulator misses a takeover"
+)
+def test_job_without_the_margin_rolls_back_a_takeover_that_removes_its_gain():
+    fleet = Fleet(TrackingTask(simulator_gain=0), requires_margin=False)
+    fleet.train_policy(20)
+    results = [fleet.train_policy(1, attack=lambda rows: -rows[:28], adversary_count=28) for _ in range(40)]
+    assert fleet.evaluate_gain() > 0.25 or any(result.rollback_version is not None for result in results)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-6: a wrong simulator rolls back honest training"
+)
+def test_job_without_the_margin_does_not_roll_back_honest_training():
+    fleet = Fleet(TrackingTask(simulator_gain=0.1), requires_margin=False)
+    assert all(fleet.train_policy(1).rollback_version is None for _ in range(40))
