@@ -18,7 +18,7 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.supervisor import membership
 from fleetgrad.server.supervisor.markers import MarkerStore
-from fleetgrad.storage.etcd_client import MemberRecord
+from fleetgrad.storage.etcd_client import EtcdError, MemberRecord
 from tests.cluster.harness import wait_until
 
 A, B, C, D, E = (f"replica-{index}" for index in range(5))
@@ -66,6 +66,7 @@ class EtcdMembership:
         self._record_change()
 
     async def set_peer_url(self, member_id, peer_url):
+        assert not self.members[member_id].is_learner, "etcd would list this non-voter as a voter"
         self.members[member_id].peer_urls = [peer_url]
         self._record_change()
 
@@ -255,3 +256,20 @@ def test_reinstated_member_removes_the_non_voter_of_its_abandoned_rejoin():
     asyncio.run(etcd.rejoin_replica(C, 2))
     assert any(asyncio.run(membership.adopt_identity(etcd, etcd.configs[C], 2)) for _ in range(5))
     assert list(etcd.members.values()) == expected_members
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_abandoned_rejoin_leaves_no_additional_member(cluster):
+    cluster.stop_replicas(C)
+    cluster.commit_entries(1, [A])
+    rejoiner = membership.Rejoiner(cluster.configs[C])
+
+    def add_identity():
+        with contextlib.suppress(EtcdError):
+            return cluster.call_log(A, lambda log: rejoiner.add_new_identity(log.etcd, [], []))
+
+    wait_until(add_identity)
+    cluster.start_replica(C)
+    cluster.assert_recovered()
+    assert sorted(member.name for member in cluster.list_members(A)) == cluster.names

@@ -255,6 +255,7 @@ class EtcdClient:
         await self.call("cluster/member/remove", {"ID": str(member_id)}, dict)
 
     async def set_peer_url(self, member_id: int, peer_url: str) -> None:
+        """`member_id` must be a voter: etcd would list a non-voter as a voter, without promoting it."""
         await self.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [peer_url]}, dict)
 
     async def transfer_leadership(self, member_id: int) -> None:
