@@ -62,6 +62,18 @@ def test_each_start_without_a_heartbeat_doubles_the_timeout(process, caplog):
         assert_killed_after(process, factor * HANG_TIMEOUT_SECONDS, caplog)
 
 
+@pytest.mark.parametrize("command", ["exit 1", "kill -SEGV $$", "kill -ABRT $$", "kill -KILL $$"])
+def test_second_early_exit_is_reported_until_a_start_is_stable(process, command):
+    for is_failure_expected in (False, True):
+        process.start(["sh", "-c", f"ulimit -c 0; {command}"], os.environ)
+        wait_until(process.reap)
+        assert process.get_report().is_failing == is_failure_expected
+    process.start(["sleep", "600"], os.environ)
+    assert process.get_report().is_failing
+    process.start_time -= 15
+    assert not process.get_report().is_failing
+
+
 def test_pause_of_the_supervisor_does_not_count(process):
     start_suspended(process)
     advance_clock(process, 3600, poll_seconds=3600)

@@ -94,7 +94,7 @@ class ChildProcess:
         if self._process is None or (exit_code := self._process.poll()) is None:
             return None
         logger.warning("%s exited with exit_code=%d", self.name, exit_code)
-        is_early_failure = exit_code > 0 and self._is_start_recent
+        is_early_failure = exit_code != 0 and self._is_start_recent
         self._early_failure_count = self._early_failure_count + 1 if is_early_failure else 0
         self._process = None
         return exit_code

@@ -49,7 +49,7 @@ class ProcessReport(msgspec.Struct, frozen=True):
     pid: int | None
     start_count: int
     is_failing: bool = False
-    """Its recent starts ended with an error within seconds."""
+    """Its recent starts ended with an error or a signal within seconds."""
     is_hung: bool = False
     """Its heartbeat is overdue, or it was just restarted for that."""
     problem: str = ""
