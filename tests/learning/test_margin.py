@@ -12,7 +12,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.synthetic.valve import ValveTask
 from fleetgrad.errors import InputError
-from fleetgrad.learning.margin import check_job_margin, check_update_margin
+from fleetgrad.learning.margin import check_job_margin
 from fleetgrad.learning.modes import TrustedMode, choose_mode
 
 PENDULUM = "environment.name=Pendulum-v1"
@@ -59,6 +59,31 @@ def test_job_without_trusted_steps_is_refused_unless_it_waives_the_margin(overri
     assert not is_trusted(job)
 
 
+@pytest.mark.parametrize(
+    ("overrides", "remedy"),
+    [
+        (["learning.fleet_weight=10"], "learning.fleet_weight=1"),
+        *(
+            (
+                [PENDULUM, option, "environment.simulator.ranges.g=[2, 9]"],
+                "environment.simulator.ranges.g=[8, 12]",
+            )
+            for option in ("environment.member_options.g=[8, 12]", "environment.options.g=10")
+        ),
+    ],
+)
+def test_job_whose_settings_void_the_margin_is_refused_unless_it_waives_it(overrides, remedy):
+    with pytest.raises(InputError, match=f"{remedy.partition('=')[0]}.*requires_margin=false"):
+        check_job_margin(load_scenario(None, overrides).job)
+    for override in (remedy, "learning.requires_margin=false"):
+        check_job_margin(load_scenario(None, [*overrides, override]).job)
+
+
+def test_unfiltered_job_is_accepted_with_a_warning(caplog):
+    check_job_margin(load_scenario(None, ["learning.algorithm=unfiltered"]).job)
+    assert "no margin" in caplog.text
+
+
 def read_stored_job(job, is_from_earlier_release=False):
     table = msgspec.json.decode(msgspec.json.encode(job.apply_defaults(1, 8)))
     if is_from_earlier_release:
@@ -69,7 +94,7 @@ def read_stored_job(job, is_from_earlier_release=False):
 def update_job(current, overrides):
     requested = load_scenario(None, overrides).job
     job = requested.inherit_defaults(current)
-    check_update_margin(requested, current, create_task(job.environment))
+    check_job_margin(requested, create_task(job.environment), current)
     return read_stored_job(job)
 
 

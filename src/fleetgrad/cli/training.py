@@ -90,7 +90,7 @@ def update_job(
 ) -> None:
     """Commit a scenario's tariff, events, weather, reward, exploration and learning settings."""
     from fleetgrad.coordinator.job_inputs import capture_job_update, check_added_events  # imports SciPy
-    from fleetgrad.learning.margin import check_update_margin
+    from fleetgrad.learning.margin import check_job_margin
 
     config, client = load_scenario(scenario_path, overrides or ()).job, AdminClient(directory)
     status = client.get_status()
@@ -102,7 +102,7 @@ def update_job(
     changes = list_job_changes(current, job)
     check_job_changes(changes)
     check_added_events(job, current)
-    check_update_margin(config, current.config, captured.task)
+    check_job_margin(config, captured.task, current.config)
     version, entry_index = status.version, None
     if (changes or current.inputs is None) and not is_dry_run:
         result = client.update_job(job, status.job_index, reason)
