@@ -49,5 +49,6 @@ A run on the small task of `experiments/fleet_cycles.py`, with 20.8% hostile row
   The probable cause is this bound, on a live fleet whose rows arrive unevenly. We did not isolate it.
 - On one seed each, `carrier_outage` and `honest_carrier_outage` paused 0 and 2 rounds during the outage (the goal is 1), and 3 when the fleet returned. With 750 online, they paused 6 and 4 during it.
 
-**Left.** The estimate is too high for up to two windows after the honest fleet suddenly shrinks. In a pause of several windows, the rows of different adversaries accumulate for the first version after it.
-`tests/known_issues/test_learning.py` has an expected failure for each. Row counts cannot reveal the first: 50 honest and 100 hostile rows look like the usual 150 honest ones.
+**Left.** The estimate is too high for up to two windows after the honest fleet suddenly shrinks.
+`tests/known_issues/test_learning.py` has an expected failure for it. Row counts cannot reveal it: 50 honest and 100 hostile rows look like the usual 150 honest ones.
+For long pauses, see [margin-2](margin-2-hostile-rows-of-a-long-pause.md).

@@ -8,6 +8,7 @@ import pytest
 from fleetgrad.coordinator.entries import Device, Enrolment, OperatorPause
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.population import read_forecast
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.protocol.messages import OutcomeCode
 from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
@@ -121,3 +122,30 @@ def test_rows_that_are_withdrawn_and_added_in_a_pause_count_once(fleet):
         fleet.pending_hostile = set(HOSTILE_AGENTS[: 500 * (index % 2)])
         fleet.run_round(0)
     assert fleet.coordinator.state.active_count <= len(HONEST_AGENTS) + 500
+
+
+@pytest.mark.parametrize("window_count", [2, 3, 4, 7])
+def test_hostile_rows_of_a_pause_of_several_windows_stay_within_the_bound(fleet, window_count):
+    fleet.coordinator.commit(OperatorPause("maintenance"))
+    for _ in range(window_count * WINDOW_ROUNDS - 1):
+        fleet.run_round(MAX_ACTIVE_HOSTILE_COUNT)
+    fleet.coordinator.commit(OperatorPause(""))
+    has_honest_majority = len(fleet.pending_hostile) < len(HONEST_AGENTS)
+    assert fleet.run_round(0) == has_honest_majority
+    assert fleet.violation_count == 0
+    assert fleet.run_steady_rounds(WINDOW_ROUNDS) == WINDOW_ROUNDS
+
+
+def test_every_round_commits_after_a_long_pause_of_a_steady_fleet(fleet):
+    fleet.coordinator.commit(OperatorPause("maintenance"))
+    fleet.run_steady_rounds(7 * WINDOW_ROUNDS)
+    fleet.coordinator.commit(OperatorPause(""))
+    assert fleet.run_steady_rounds(WINDOW_ROUNDS) == WINDOW_ROUNDS
+
+
+def test_pause_at_the_end_of_each_window_does_not_freeze_the_reference_rounds(fleet):
+    for _ in range(2):
+        has_committed = [fleet.run_round(count) for count in [0] * (WINDOW_ROUNDS - 2) + [200, 0]]
+        assert not has_committed[-2]
+        forecast = read_forecast(fleet.coordinator.archive)
+        assert forecast.reference_rounds[1] == fleet.coordinator.state.round_index

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.coordinator.entries import OperatorPause
 from fleetgrad.learning.defence.monitor import CONFIDENCE, check_version
 from fleetgrad.learning.optimizer.state import OptimizerState
 from fleetgrad.simulation.runner import simulate_scenario
@@ -48,18 +47,6 @@ def test_chosen_slots_stay_within_the_bound_directly_after_the_fleet_shrinks(ste
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="learning-1: hostile rows of several windows add up in a pause"
-)
-def test_chosen_slots_stay_within_the_bound_after_a_long_pause(steady_fleet):
-    steady_fleet.coordinator.commit(OperatorPause("maintenance"))
-    for _ in range(4 * participation.WINDOW_ROUNDS):
-        steady_fleet.run_round(participation.MAX_ACTIVE_HOSTILE_COUNT)
-    steady_fleet.coordinator.commit(OperatorPause(""))
-    steady_fleet.run_round(0)
-    assert steady_fleet.violation_count == 0
-
-
-@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="recorded-10: a plain t bound chooses the trusted version"
 )
 def test_worse_version_rarely_becomes_trusted_if_a_few_episodes_have_most_of_the_loss():
@@ -87,3 +74,18 @@ def test_job_without_the_margin_rolls_back_a_takeover_that_removes_its_gain():
 def test_job_without_the_margin_does_not_roll_back_honest_training():
     fleet = Fleet(TrackingTask(simulator_gain=0.1), requires_margin=False)
     assert all(fleet.train_policy(1).rollback_version is None for _ in range(40))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="margin-4: the default window is too long for the surplus bound",
+)
+def test_small_honest_fleet_rarely_pauses():
+    overrides = ["hours=1", "fleet.attack=none", "fleet.online_count=400", "fleet.enrolled_count=2666"]
+    overrides += ["policy={hidden_sizes=[4], block_count=1}", "learning.algorithm=unfiltered"]
+    scenario = load_scenario(
+        INVENTORY_PATH.with_name("valve.toml"), [*overrides, "evaluation.episode_count=8"]
+    )
+    assert sum(simulate_scenario(scenario, 1).report.paused_rounds.values()) <= 12  # of 120 rounds

@@ -36,7 +36,7 @@ def compute_surplus_bound(
     Honest agents have at least their share of `active_count`, and of the fleet that the adversaries imply.
     """
     fraction, slot_probability = config.max_adversary_fraction, span.slot_probability
-    if fraction == 0 or slot_probability == 1:
+    if fraction == 0:
         return 0
     # Other adversaries can be active in each window.
     window_count = sum(window.last_round >= span.first_round for window in span.windows)
@@ -49,6 +49,15 @@ def compute_surplus_bound(
         )
 
     return bisect.bisect_left(range(1, row_count + 1), True, key=is_implausible)
+
+
+def compute_full_span_surplus_bound(
+    config: CoordinatorConfig, row_count: int, active_count: int, carried_bound: int
+) -> int:
+    """Return the surplus if every agent has a slot, and earlier windows left `carried_bound` hostile rows."""
+    fraction = config.max_adversary_fraction
+    max_count = carried_bound + fraction * (row_count - carried_bound)
+    return max(math.floor(min(max_count, row_count - (1 - fraction) * active_count) + 1e-9), 0)
 
 
 def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> int:

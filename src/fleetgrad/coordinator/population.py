@@ -173,7 +173,9 @@ def _update_population(committed: CommittedState, forecast: Forecast, active_cou
     supported_population = recent_count / MIN_PARTICIPATION if is_count_trusted else config.min_active_agents
     lowest_population = int(max(supported_population, decayed_population, min_population))
     reference_rounds = forecast.reference_rounds
-    if active_count >= MIN_PARTICIPATION * config.min_active_agents and not state.pause_reason:
+    # Adversaries that choose their slots can pause the last rounds of every window.
+    has_decided_rows = not state.pause_reason or state.first_open_round > state.window.first_round
+    if active_count >= MIN_PARTICIPATION * config.min_active_agents and has_decided_rows:
         reference_rounds = (state.windows[0].first_round, state.round_index + 1)
     population = max(active_count, min(forecast.population, lowest_population))
     shrinking_seconds = (state.round_index + 1 - reference_rounds[1]) * config.round_seconds

@@ -11,6 +11,7 @@ import numpy as np
 
 from fleetgrad.coordinator.adversary_bound import (
     compute_adversary_bound,
+    compute_full_span_surplus_bound,
     compute_min_row_count,
     compute_required_count,
     compute_sampling_bound,
@@ -54,6 +55,8 @@ class Selection:
     adversary_bound: int
     participation: float
     """The rows, as a fraction of the slots that the population is expected to have."""
+    requires_new_rows: bool = False
+    """True if half of the rows that a pause accumulated may be adversarial. Waiting cannot lower that."""
     refill_rows: Callable[[frozenset[int]], "Selection"] | None = field(default=None, compare=False)
     """While the fleet is small: selects again, given the agents whose rows failed the filter."""
 
@@ -104,11 +107,29 @@ def _sample_rows(rows: list[Candidate], count: int) -> list[Candidate]:
     return [rows[index] for index in generator.choice(len(rows), count, replace=False)]
 
 
+def _compute_accumulated_bound(
+    committed: CommittedState, population: int, row_count: int, active_count: int
+) -> int:
+    """Once a pause has opened every slot, each of its windows may have added other adversaries' rows."""
+    state = committed.state
+    if state.first_open_round >= state.window.first_round:
+        return 0
+    carried = next(committed.iterate_rounds(state.window.first_round - 1))
+    carried_bound = min(carried.adversary_bound, carried.row_count)
+    bound = compute_full_span_surplus_bound(state.config, row_count, active_count, carried_bound)
+    # A majority discards the rows. That requires more of them than a pause for too few rows accumulates,
+    # so that neither adversaries nor slow agents can repeat it.
+    return bound if carried.row_count > population else min(bound, max(row_count - 1, 0) // 2)
+
+
 def _compute_chosen_slot_bound(committed: CommittedState, forecast: Forecast, row_count: int) -> int:
     """Cover adversaries that choose their active devices, from their share of the enrolled ones, by slot."""
     config, span = committed.state.config, committed.state.slot_span
+    active_count = forecast.recent_active_count or forecast.population
     return min(
-        compute_surplus_bound(config, span, row_count, forecast.recent_active_count or forecast.population),
+        compute_surplus_bound(config, span, row_count, active_count)
+        if span.slot_probability < 1
+        else _compute_accumulated_bound(committed, forecast.population, row_count, active_count),
         compute_adversary_bound(config, committed.count_enrolled_agents(), span.slot_probability),
     )
 
@@ -161,6 +182,8 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
         compute_adversary_bound(state.config, population, slot_probability), chosen_slot_bound
     )
     selection = Selection(row_list, stale[:MAX_STALE_PER_ROUND], [], adversary_bound, participation)
+    if state.slot_span.slot_probability == 1 and 0 < len(row_list) <= 2 * chosen_slot_bound:
+        return replace(selection, requires_new_rows=True)
     if population >= state.config.min_active_agents:
         return selection
     limit_rows = partial(_limit_remaining_agents, committed, forecast, selection, slot_probability)
@@ -262,6 +285,9 @@ def compute_round(
     step, result, diagnostics, shortage = None, None, {}, ""
     if not (pause_reason := get_lasting_pause_reason(state)):
         pause_reason = shortage = _find_shortage_before_filter(state, selection)
+        if selection.requires_new_rows:
+            consumes_slots = True
+            decisions += [(candidate, OutcomeCode.SUPERSEDED) for candidate in selection.rows]
     if not pause_reason:
         selection, values, batch, result = _compute_step(committed, learner, selection, early_rows)
         diagnostics = {name: float(value) for name, value in result.diagnostics.items()}
