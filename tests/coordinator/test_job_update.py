@@ -143,9 +143,10 @@ def test_outdated_settings_are_refused_after_an_update_back_to_the_provisioned_o
 class Room(Tank):
     """The sun rises smoothly after step 30, so a change of its gain makes no jump."""
 
-    def __init__(self, is_discrete=False, observation_key=None, delay_steps=0):
+    def __init__(self, is_discrete=False, observation_key=None, delay_steps=0, lag_steps=1):
         super().__init__()
-        self.delay_steps = delay_steps
+        self.delay_steps, self.lag_steps = delay_steps, lag_steps
+        self.retention = 0.9 if lag_steps == 1 else 0.98
         self.solar_gain, self.observation_key = read_constant("SOLAR_GAIN", 1), observation_key
         if is_discrete:
             self.action_space = gymnasium.spaces.Discrete(2)
@@ -156,23 +157,24 @@ class Room(Tank):
         return {self.observation_key: observation} if self.observation_key else observation, *values
 
     def reset(self, *, seed=None, options=None):
-        self.actions = [0] * self.delay_steps
+        self.actions, self.power = [0] * self.delay_steps, 0.0
         return self.wrap_observation(*super().reset(seed=seed))
 
     def step(self, action):
         self.level += self.solar_gain * 1e-5 * max(self.step_count - 30, 0) ** 2
         self.actions.append(action)
-        return self.wrap_observation(*super().step(np.ravel(self.actions.pop(0))))
+        self.power += (self.actions.pop(0) - self.power) / self.lag_steps
+        return self.wrap_observation(*super().step(np.ravel(self.power)))
 
 
 def create_room_job(**options):
     return replace(TANK_JOB, environment=EnvironmentConfig(f"{__name__}:Room", options=options, horizon=200))
 
 
-@pytest.mark.parametrize("delay_steps", [0, 3])
+@pytest.mark.parametrize("options", [{}, {"delay_steps": 3}, {"lag_steps": 10}])
 @pytest.mark.parametrize("is_discrete", [False, True])
-def test_smooth_change_of_a_stable_environment_is_detected(monkeypatch, is_discrete, delay_steps):
-    archive = create_archive(job := create_room_job(is_discrete=is_discrete, delay_steps=delay_steps))
+def test_smooth_change_of_a_stable_environment_is_detected(monkeypatch, is_discrete, options):
+    archive = create_archive(job := create_room_job(is_discrete=is_discrete, **options))
     monkeypatch.setenv("TANK_SOLAR_GAIN", "4")
     with pytest.raises(InputError, match="environment mismatch"):
         load_committed_job(archive)

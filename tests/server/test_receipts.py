@@ -369,3 +369,13 @@ def test_receipts_directories_must_include_that_of_the_backup_if_it_has_moved(cl
     with pytest.raises(InputError, match="which took the backup, is missing"):
         cluster.restore_backup(backup_directory, operators=[1])
     cluster.restore_backup(backup_directory)
+
+
+def test_repeated_enrolment_after_an_incomplete_restore_does_not_silently_remove_a_label(cluster):
+    backup_directory, path = cluster.create_backup(), cluster.write_devices({"c": "excluded"})
+    cluster.run_command("agents", "enrol", path, operator=1)
+    cluster.restore_backup(backup_directory, operators=[0])
+    path.write_text(path.read_text().replace("excluded", ""))
+    cluster.run_command("agents", "enrol", path)
+    with pytest.raises(InputError, match="the label 'site' of 'c'"):
+        cluster.restore_backup(backup_directory)

@@ -145,6 +145,8 @@ class _Replayer:
             current = convert_record(records[device.name]) if device.name in records else None
             if current:
                 device = self._merge_device(current, device, reuses_keys)
+            else:  # records that its labels replace absent ones
+                self._merge_device(replace(device, labels={}), device, reuses_keys)
             if device != current:
                 changes.append(device)
         if changes:

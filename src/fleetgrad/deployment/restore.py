@@ -111,6 +111,7 @@ def restore_backup(
             path = Path(temporary_directory) / ARCHIVE_FILE
             _copy_archive(backup_directory, path)
             with contextlib.closing(Archive(path)) as archive:
+                archive.agents.verify_agents()  # before receipts are compared with them
                 record = read_cluster_record(archive)
                 original = OriginalCluster(record, source, receipts_directories)
                 if not replaces_server_key:

@@ -63,8 +63,9 @@ def detect_error_growth(task: Task) -> bool:
     """Return whether a change of the first action grows over an episode, as a rounding error then would."""
     runs = [_probe_population(task, "fleet", is_perturbed)[..., 0] for is_perturbed in (False, True)]
     errors = np.abs(np.subtract(*np.nan_to_num(runs, posinf=0, neginf=0)))
-    if task.action_kind == "continuous":
-        return bool(errors.max() > _MAX_ERROR_GROWTH * _PERTURBATION * np.abs(runs[0]).max())
+    is_large = bool(errors.max() > _MAX_ERROR_GROWTH * _PERTURBATION * np.abs(runs[0]).max())
+    if task.action_kind == "continuous" or not is_large:
+        return is_large
     # Another discrete action is a large change, which cannot grow much even in a chaotic system.
     first_index = errors.any(axis=1).argmax()
     return bool(errors.max() > 2 * errors[first_index : first_index + 3].max())
