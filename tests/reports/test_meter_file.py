@@ -325,3 +325,41 @@ def test_true_zeros_and_an_ordinary_reading_after_a_gap_are_kept(read_text, valu
 def test_unreadable_first_header_does_not_drop_its_table(read_text):
     with pytest.raises(InputError, match=r"line 7: .* above the header"):
         read_text(UTILITY_EXPORTS["green_button"].replace("START TIME,END TIME", "A,B", 1))
+
+
+@pytest.mark.parametrize("header", ["Net Export kWh", "kWh exported", "Generation minus usage kWh"])
+def test_export_header_is_refused_as_the_energy_column(read_text, header):
+    with pytest.raises(InputError, match=f"'{header}' names exported energy"):
+        read_text(format_day("a,{},1", f"meter,start,{header}"), columns={"energy": header})
+
+
+@pytest.mark.parametrize("name", ["export_credit_kwh", "wh_credits", "credit_kw"])
+def test_credit_column_with_an_energy_unit_is_refused(read_text, name):
+    with pytest.raises(InputError, match=f"meaning of a row: {name}"):
+        read_text(format_day("a,{},1,{}", f"meter,start,import_kwh,{name}"))
+
+
+@pytest.mark.parametrize("code", [-1, -9999])
+@pytest.mark.parametrize(
+    ("header", "template"),
+    [("kwh,export_kwh", "{0},{1},{2}"), ("value,unit", "{0},{1},kWh\n{0},{2},Export kWh")],
+)
+def test_export_error_code_is_a_missing_reading(read_text, header, template, code):
+    values = [(2, 0.5)] * 20 + [(code, code)]
+    rows = [template.format(f"a,2026-07-14 {hour}:00", *pair) for hour, pair in enumerate(values)]
+    readings = read_text("\n".join([f"meter,start,{header}", *rows]))
+    np.testing.assert_array_equal(readings.energy_kwh, [[1.5] * 20 + [np.nan]])
+    assert readings.implausible_kwh[0].tolist() == [code]
+
+
+def test_duration_column_does_not_select_a_utility_layout(read_text):
+    text = format_day("a,{},60,500", "meter,start_time,duration,consumption_wh")
+    assert read_text(text, ignored_columns=("duration",)).energy_kwh[0, 0] == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize("title", ["", "Meter export\n" * 26])
+@pytest.mark.parametrize(("first", "second"), [",;", ";,", ",\t"])
+def test_joined_table_with_another_delimiter_is_refused(read_text, title, first, second):
+    tables = format_day("a,{},1").replace(",", first), format_day("b,{},1").replace(",", second)
+    with pytest.raises(InputError, match=f"line {26 + len(title.splitlines())}: the header differs"):
+        read_text(title + "\n".join(tables))

@@ -19,7 +19,7 @@ from fleetgrad.errors import InputError
 
 MAX_FILE_BYTES = 512 * 2**20
 MAX_HEADER_LINE = 50
-_DELIMITERS = ",;\t|"
+DELIMITERS = ",;\t|"
 SPACES = "[\u00a0\u2000-\u200a\u202f\u205f\u3000]"
 """Non-breaking and other typographic spaces, which are read as U+0020."""
 
@@ -129,7 +129,7 @@ def find_header(
     """
     closest: tuple[int, int, list[str]] = (0, 0, [])
     for line_number, line in enumerate(lines[:MAX_HEADER_LINE], 1):
-        for delimiter in sorted(_DELIMITERS, key=line.count, reverse=True):
+        for delimiter in sorted(DELIMITERS, key=line.count, reverse=True):
             row = _split_line(line, delimiter)
             names = list(filter(None, map(normalize_name, row)))
             if len({cell.rstrip().endswith(":") for cell in row if cell.strip()}) > 1:

@@ -5,7 +5,7 @@ import re
 import polars as pl
 
 from fleetgrad.config.columns import Roles
-from fleetgrad.config.tables import Table, normalize_name
+from fleetgrad.config.tables import DELIMITERS, Table, normalize_name
 from fleetgrad.config.units import TITLE_UNIT_PATTERN
 from fleetgrad.config.zones import find_title_zones
 from fleetgrad.errors import InputError
@@ -37,8 +37,10 @@ def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str],
         .iter_rows()
     ):
         row_names = list(map(normalize_name, texts))
+        split_names = [normalize_name(part) for text in texts for part in re.split(f"[{DELIMITERS}]", text)]
         is_header = row_names[names.index(roles["energy"])] == roles["energy"] or all(
-            any(re.fullmatch(pattern, name) for name in row_names) for pattern in header_patterns
+            any(re.fullmatch(pattern, name) for name in row_names + split_names)
+            for pattern in header_patterns
         )
         if row_names == [*names, ""]:
             continue
@@ -46,5 +48,5 @@ def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str],
             kind = "header" if is_header else "title's time zone or unit"
             raise InputError(
                 f"{header.path}, line {line_number}: the {kind} differs from the first table's; "
-                "join only files with equal columns, time zones and units"
+                "join only files with equal columns, delimiters, time zones and units"
             )

@@ -23,6 +23,7 @@ from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.joined_tables import refuse_different_tables
 from fleetgrad.reports.rollout.meter_format import (
+    EXPORT_COLUMN,
     EXPORT_WORDS,
     METER_SCHEMA,
     MONEY_COLUMN,
@@ -39,6 +40,9 @@ MAX_READING_COUNT = 2**29
 BATCH_ROW_COUNT = 2**18
 _GROUPS = {"#meter": ["meter"], "#time": list(TIME_PATTERNS), "#unit": ["unit", "direction"]}
 """The roles that share a code. The names of derived columns start with `#`."""
+_EXPORT_ERROR_CODES = (-1.0, -9.0, -99.0, -999.0, -9999.0, -99999.0)
+_MAX_ERROR_CODE_FRACTION = 0.1
+"""Of the rows. More frequent values may be measurements."""
 _ACCOUNT_LABEL = "(?i:Account Number)"
 """A Green Button file names its meter in a title row with this label."""
 
@@ -83,6 +87,12 @@ class _MeterFile:
         self._header, names, line_count = find_header(path, lines, *METER_SCHEMA.describe_header(self.format))
         self.roles = METER_SCHEMA.assign_roles(path, names, self.format)
         METER_SCHEMA.refuse_rows_above_header(self._header, self.roles)
+        if EXPORT_COLUMN.match(name := self.roles["energy"]):
+            raise InputError(
+                f"{path}, line {line_count}: the energy column {self._header.headers[name]!r} names exported "
+                "energy; expected imported energy. Set `columns.export` for exports in the --format file, "
+                "or rename the column if its positive values are imports"
+            )
         unread = METER_SCHEMA.list_unread_columns(names, self.roles, self.format)
         unread = [name for name in unread if not MONEY_COLUMN.search(name)]
         unnamed = [f"#{index}" for index, name in enumerate(names) if not name]
@@ -100,7 +110,7 @@ class _MeterFile:
         rows = self._add_accounts(cells).with_row_index("#line", line_count + 1)
         has_commas = self._header.delimiter != "," or '"' in "".join(lines[line_count:])  # affects only speed
         self.rows = self._add_codes(rows, unread + unnamed, has_commas)
-        self._last_lines: list[int] = []
+        self.error_code_kwh: float | None = None
         self._codes, self.batches, first_rows = dict[str, NDArray[Any]](), list[pl.DataFrame](), []
         try:
             batches = filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT))
@@ -109,6 +119,7 @@ class _MeterFile:
                     self._codes[name] = np.append(self._codes.get(name, new_rows[name]), new_rows[name])
                 first_rows.append(new_rows)
                 self.batches.append(batch)
+            row_count = cells.select(pl.len()).collect(engine="streaming").item()
         except pl.exceptions.PolarsError as error:
             cause = str(error).splitlines()[0][:200]
             raise InputError(f"{path}: expected UTF-8, and quotes around whole values ({cause})") from error
@@ -117,7 +128,7 @@ class _MeterFile:
                 texts = rows.select(pl.col(normalize_name(header)).unique().fill_null("").str.strip_chars())
                 find_value(path, header, texts.collect().to_series().to_list(), value)
             raise InputError(f"{path}: no rows below the header have a reading")
-        if max(self._last_lines) - line_count > sum(map(len, self.batches)):  # a line has no reading
+        if row_count > sum(map(len, self.batches)):  # a line has no reading
             refuse_different_tables(
                 cells.with_row_index("#line", line_count + 1), self._header, names, self.roles
             )
@@ -170,7 +181,6 @@ class _MeterFile:
 
     def _split_batch(self, batch: pl.DataFrame) -> tuple[pl.DataFrame, pl.DataFrame]:
         """Return the rows with a new code or an extra field, and all rows without their texts."""
-        self._last_lines.append(batch["#line"][-1])
         is_kept = batch["#extra"].fill_null(False).to_numpy(writable=True)
         numbers = {column.name: column.to_numpy() for column in batch if " " in column.name}
         for name, codes in ((name, codes) for name, codes in numbers.items() if name.endswith(" code")):
@@ -213,6 +223,17 @@ class _MeterFile:
         energies = pl.col(f"#{name} value") * self.expand_values(name, ratios)
         return energies * self.expand_values("#unit", factors.astype(np.float32))
 
+    def _parse_exports(self, role: str, exports: pl.Expr) -> pl.Expr:
+        """Return the magnitudes of `exports`. Rare error codes, if the only negatives, become infinite."""
+        is_code = (exports < 0) & pl.col(f"#{self.roles[role]} value").is_in(_EXPORT_ERROR_CODES)
+        codes = pl.concat([batch.select(exports.filter(is_code)) for batch in self.batches]).to_series()
+        is_rare = 0 < len(codes) < _MAX_ERROR_CODE_FRACTION * sum(map(len, self.batches))
+        if is_rare and len(codes) == sum(batch.select((exports < 0).sum()).item() for batch in self.batches):
+            self.error_code_kwh = codes[0]
+            return pl.when(is_code).then(np.inf).otherwise(exports)
+        self._refuse_mixed_signs(exports)
+        return exports.abs()
+
     def _refuse_mixed_signs(self, exports: pl.Expr) -> None:
         """A file may write exported energy as positive or as negative, but a mixture is ambiguous."""
         signs = pl.concat([batch.select(exports.sign().cast(pl.Int8)) for batch in self.batches]).to_series()
@@ -231,11 +252,10 @@ class _MeterFile:
             ]
         if is_export.any():
             is_export_row = self.expand_values("#unit", is_export.astype(np.int8)) > 0
-            self._refuse_mixed_signs(energy * is_export_row)
-            energy = pl.when(is_export_row).then(-energy.abs()).otherwise(energy)
+            exports = self._parse_exports("energy", energy * is_export_row)
+            energy = pl.when(is_export_row).then(-exports).otherwise(energy)
         if "export" in self.roles:
-            self._refuse_mixed_signs(export := self._parse_energies("export", interval_seconds))
-            energy -= export.abs()
+            energy -= self._parse_exports("export", self._parse_energies("export", interval_seconds))
         return energy, is_export
 
 
@@ -282,4 +302,9 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
     net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
     for export_kwh in exports:
         np.add(net_kwh, export_kwh, net_kwh, where=~np.isnan(export_kwh))
-    return screen_readings(MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh))
+    error_codes: dict[int, FloatArray] = {}
+    if file.error_code_kwh is not None:
+        counts = (is_code := np.isinf(net_kwh)).sum(axis=1)
+        error_codes = {i: np.full(counts[i], file.error_code_kwh) for i in np.flatnonzero(counts).tolist()}
+        net_kwh[is_code] = np.nan
+    return screen_readings(MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh, error_codes))

@@ -17,8 +17,12 @@ class MeterFormat(FileFormat, frozen=True):
 
 EXPORT_WORDS = ("export", "generation")
 """In a row's unit or direction, these mark energy that is sent to the grid."""
-MONEY_COLUMN = re.compile(r"(^|_)(costs?|credits?|charges)(_|$)")
-"""Such a column is ignored, because the report computes costs from the tariff."""
+EXPORT_COLUMN = re.compile(
+    rf"((?!import|consumption|usage|without|net_of|excl|minus|less|after).)*({'|'.join(EXPORT_WORDS)})"
+)
+"""Matches the start of `net_export_kwh`, but not of `import_minus_export_kwh`."""
+MONEY_COLUMN = re.compile(r"^(?!(.*_)?(?<!per_)[km]?wh?(_|$))(.*_)?(costs?|credits?|charges)(_|$)")
+"""Such a column has no energy unit. It is ignored, because the report computes costs from the tariff."""
 
 
 def create_units(interval_hours: float) -> Units:
@@ -46,7 +50,7 @@ METER_SCHEMA = Schema(
 _FORMATS_BY_PATTERN = {
     # Green Button of PG&E and of SDG&E, Smart Meter Texas, ESB Networks and UK Power Networks.
     "start_time.*electric_usage": MeterFormat(ignored_columns=("NOTES",), is_day_first=False),
-    "start_time_duration_consumption": MeterFormat(
+    "start_time_duration_consumption_generation_net": MeterFormat(
         {"energy": "Consumption", "export": "Generation"},
         ignored_columns=("Meter Number", "Duration", "Net"),
         is_day_first=False,

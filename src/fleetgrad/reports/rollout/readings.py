@@ -46,7 +46,7 @@ class MeterReadings:
     energy_kwh: FloatArray
     """Net import, with shape (meters, intervals). NaN marks a missing reading."""
     implausible_kwh: dict[int, FloatArray] = field(default_factory=dict)
-    """The readings that `screen_readings` replaced with NaN, by meter index."""
+    """The readings that were replaced with NaN, by meter index."""
 
     def find_period(self) -> tuple[float, float]:
         """Return the start and the end of the readings, without stray ones."""
@@ -176,7 +176,7 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
 
     docs/savings.md lists the rules. None depends on a meter's arm.
     """
-    energies, implausible_kwh = readings.energy_kwh, {}
+    energies, implausible_kwh = readings.energy_kwh, dict(readings.implausible_kwh)
     maxima, minima = np.fmax.reduce(energies, axis=1), np.fmin.reduce(energies, axis=1)
     _refuse_registers(readings, maxima)
     has_isolated_readings = _find_meters_with_isolated_readings(readings, is_present := ~np.isnan(energies))
@@ -201,6 +201,8 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
             starts, values[~is_implausible], readings.interval_seconds
         )
         if is_implausible.any():
-            implausible_kwh[meter_index] = values[is_implausible]
+            implausible_kwh[meter_index] = np.append(
+                values[is_implausible], implausible_kwh.get(meter_index, [])
+            )
             energies[meter_index, is_present[meter_index]] = np.where(is_implausible, np.nan, values)
     return replace(readings, implausible_kwh=implausible_kwh)
