@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import shutil
+import socket
 from types import SimpleNamespace
 
 import pytest
@@ -16,7 +17,7 @@ from fleetgrad.deployment.addresses import assign_addresses
 from fleetgrad.deployment.creation import move_replica
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.supervisor import membership
+from fleetgrad.server.supervisor import membership, tcp_reset
 from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.storage.etcd_client import EtcdError, MemberRecord
 from tests.cluster.harness import wait_until
@@ -273,3 +274,44 @@ def test_abandoned_rejoin_leaves_no_additional_member(cluster):
     cluster.start_replica(C)
     cluster.assert_recovered()
     assert sorted(member.name for member in cluster.list_members(A)) == cluster.names
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_supervisor_retransmits_no_request_to_etcd_after_its_timeout(cluster):
+    etcd_ports = {config.address.etcd_client_port for config in cluster.configs.values()}
+
+    def read_timeouts_ms():
+        timeouts_ms = set()
+        for connection in tcp_reset._iterate_connections(cluster.list_processes(A)["supervisor"].pid):
+            with contextlib.suppress(OSError):  # It is not connected.
+                if connection.getpeername()[1] in etcd_ports:
+                    timeouts_ms.add(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT))
+        return timeouts_ms
+
+    assert wait_until(read_timeouts_ms) == {2000}
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_three_voters_of_five_replicas_commit_nothing_until_a_rejoin(five_replicas):
+    cluster = five_replicas
+    removed_ids = {cluster.get_member_id(name) for name in (D, E)}
+    cluster.kill_replicas(D, E)
+
+    def remove_members():
+        member_ids = removed_ids & {member.id for member in cluster.list_members(A)}
+        if member_ids:
+            with contextlib.suppress(EtcdError):
+                cluster.call_log(A, lambda log: log.etcd.remove_member(min(member_ids)))
+        return not member_ids
+
+    wait_until(remove_members)
+    wait_until(lambda: not any(cluster.configs[name].etcd_gate_path.exists() for name in (A, B, C)))
+    for name in (A, B, C):
+        cluster.wait_for_report(name, lambda report: "voter_count=3" in report.detail)
+        with pytest.raises(EtcdError):
+            cluster.call_log(name, lambda log: log.confirm_head())
+    cluster.wipe_disk(E)
+    cluster.start_replicas(D, E)
+    cluster.assert_recovered()

@@ -25,9 +25,14 @@ Document = TypeVar("Document")
 _MAX_REQUEST_BYTES = 1 << 20
 
 
-def create_session(config: ReplicaConfig | AdministratorConfig) -> aiohttp.ClientSession:
+def create_session(
+    config: ReplicaConfig | AdministratorConfig, socket_factory: aiohttp.SocketFactoryType | None = None
+) -> aiohttp.ClientSession:
     """Return a session that presents the certificate of `config`. The caller closes it."""
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=create_client_context(config), limit=0))
+    ssl_context = create_client_context(config)
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0, socket_factory=socket_factory)
+    )
 
 
 def create_local_etcd_client(config: ReplicaConfig, session: aiohttp.ClientSession) -> EtcdClient:

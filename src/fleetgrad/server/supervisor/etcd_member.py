@@ -220,10 +220,12 @@ class EtcdMember:
             return ReplicaState.WAITING, detail
         if status is None or is_blocked:
             return ReplicaState.NO_QUORUM, self._hang_watchdog.describe_silence()
+        voter_count_problem = "" if status.is_learner else await self._verifier.check_voter_count()
         detail = (
             await self._identify_disk(status)
             or await self._complete_catch_up(status, peers)
             or await self._verifier.verify_database(self.report, peers)
+            or voter_count_problem
             or await self._find_stall(status)
         )
         if self.report.is_verified_voter:

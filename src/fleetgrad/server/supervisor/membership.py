@@ -3,6 +3,8 @@
 The old identity is retired: it stays a silent voter until the new one has caught up. With n replicas there
 are always n or n - 1 voters, so the quorum is always exactly a majority of the replicas. Each step is
 idempotent, and a crash between steps restarts them.
+
+The exception is an eviction that a pause delays past its member's promotion: see `check_voter_count`.
 """
 
 import itertools

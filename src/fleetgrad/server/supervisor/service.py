@@ -29,6 +29,7 @@ from fleetgrad.server.supervisor.log_file import get_log_path, limit_log_size
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.reports import REPORT_PATH, get_job_problem_path, read_job_problem
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
+from fleetgrad.server.supervisor.tcp_reset import create_expiring_socket
 from fleetgrad.storage.archive_schema import check_archive_format
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 
@@ -65,7 +66,10 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-    async with _lock_data_directory(config) as lock_descriptor, create_session(config) as session:
+    async with (
+        _lock_data_directory(config) as lock_descriptor,
+        create_session(config, create_expiring_socket) as session,
+    ):
         cluster_id = prepare_data_directory(config)
         check_archive_format(config.archive_path)
         sync_replica_files(config, config_path)

@@ -1,4 +1,4 @@
-"""Ending the TCP connections of a child that a partition has left silent.
+"""Ending the TCP connections that a partition has left silent.
 
 etcd 3.5 keeps such a connection until the kernel's next retransmission, up to two minutes later.
 """
@@ -12,12 +12,26 @@ import stat
 import struct
 from collections.abc import Collection, Iterator
 
+import aiohttp
+
+from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
+
 _PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 """System calls of Linux 5.6. Some builds of Python wrap the first, and none the second."""
 _LINGER_WITHOUT_TIMEOUT = struct.pack("ii", 1, 0)
 _KEEPALIVE_SECONDS = 1
 
 logger = logging.getLogger(__name__)
+
+
+def create_expiring_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    """Return a socket that retransmits data only for `REQUEST_TIMEOUT_SECONDS`, even if its process dies.
+
+    etcd's membership changes are unconditional, so one that arrives after a partition could remove a voter.
+    """
+    connection = socket.socket(*address_info[:3])
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * REQUEST_TIMEOUT_SECONDS))
+    return connection
 
 
 def _iterate_connections(pid: int) -> Iterator[socket.socket]:

@@ -93,14 +93,27 @@ class DatabaseVerifier:
         self._peers = {peer.name: create_etcd_client(peer, session) for peer in config.peers}
         self._gate = EtcdGate(config.etcd_gate_path)
         self._comparison_time = -float("inf")
+        self._has_enough_voters = True
         self.state = DatabaseState.UNVERIFIED
 
     def set_state(self, state: DatabaseState) -> None:
-        if state is not DatabaseState.VERIFIED:
+        if state is not DatabaseState.VERIFIED or not self._has_enough_voters:
             self._gate.close()
         elif not self._gate.read_token():
             self._gate.open()
         self.state = state
+
+    async def check_voter_count(self) -> str:
+        """Close the gate while a minority of the replicas could commit. Return why, or an empty string.
+
+        The state is unchanged, since the missing replicas can rejoin only through a verified voter.
+        """
+        voter_count = sum(not member.is_learner for member in await self._etcd.list_members())
+        has_enough_voters = voter_count // 2 + 1 >= self._config.majority_count
+        if has_enough_voters != self._has_enough_voters:
+            self._has_enough_voters = has_enough_voters
+            self.set_state(self.state)
+        return "" if has_enough_voters else f"etcd has only voter_count={voter_count}; a replica must rejoin"
 
     async def verify_database(self, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
         """Verify a voter that has a quorum. Return why it is not verified, or an empty string."""
