@@ -21,5 +21,6 @@ and `test_homes_that_left_an_earlier_stage_stay_in_their_group` in `tests/report
 
 **Limit.** For departures before the period, the decision is statistical. A few harmed homes among others that left from both arms are left
 out with them, and an exclusion whose arms are unequal by chance stays in the groups, with the warning.
+[savings-1](savings-1-unrelated-revocations-hide-attrition.md) narrows this limit.
 
 **Cost.** The difference is the effect of an assignment to act, which departures dilute.

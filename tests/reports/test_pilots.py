@@ -230,3 +230,38 @@ def test_intervals_cover_the_known_effect_of_random_pilots():
     is_covered = [e.difference.low <= truth <= e.difference.high for e, truth in results if e.is_reliable]
     # Three standard errors of a 95% rate in 300 trials are 0.038.
     assert len(is_covered) > 250 and 0.912 <= np.mean(is_covered) <= 0.988
+
+
+@pytest.mark.parametrize(("harmed_count", "moved_count", "moved_day"), [(8, 3, 8), (8, 3, 7), (17, 7, 7)])
+def test_unrelated_revocations_do_not_hide_harmed_homes(harmed_count, moved_count, moved_day):
+    pilot = start_pilot()
+    acting, control = (np.flatnonzero(pilot.is_acting[:, -1] == arm).tolist() for arm in (True, False))
+    pilot.effect_kw[:] = 0
+    pilot.control_kw[acting[:harmed_count] + control[-harmed_count:]] += 8
+    expected = pilot.create_report(9)
+    pilot.remove_devices(7, acting[:harmed_count], "revoke")
+    pilot.remove_devices(moved_day, control[:moved_count], "revoke")
+    report = pilot.create_report(9)
+    assert report.metrics["energy_kwh"].difference == expected.metrics["energy_kwh"].difference
+    assert any(text.startswith(f"{harmed_count} acting and 0 control") for text in report.warnings)
+
+
+def test_label_that_is_excluded_before_a_pilot_is_in_neither_group():
+    pilot = start_pilot(0, fraction=0.05)
+    acting, control = (np.flatnonzero(pilot.is_acting[:, -1] == arm).tolist() for arm in (True, False))
+    pilot.remove_devices(3, acting[:1] + control[:17], "label")
+    pilot.set_share(3.5, 0.5)
+    assert pilot.create_report().unassigned_count == 18
+
+
+@pytest.mark.parametrize("is_regional_file", [True, False])
+def test_regional_share_is_not_reported_with_the_earlier_groups(is_regional_file):
+    pilot = start_pilot(0, fraction=0.05)
+    pilot.label_devices(0, range(28), region="north")
+    pilot.set_share(6.5, 0.5, region="north")
+    names = pilot.names[:28] if is_regional_file else pilot.names
+    experiment = find_experiment(pilot.read_history(), names, FIRST_TIME, FIRST_TIME + 86400 * DAY_COUNT)
+    first_day, indexes = (6.5, range(28)) if is_regional_file else (0, range(28, DEVICE_COUNT))
+    assert experiment.start == FIRST_TIME + 86400 * first_day + 3600
+    assert experiment.meter_indexes.tolist() == list(indexes)
+    assert experiment.is_acting.tolist() == pilot.is_acting[indexes, -1].tolist()

@@ -7,9 +7,13 @@ from datetime import datetime, time, timedelta, tzinfo
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.config.intervals import HOUR_SECONDS
+from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
 from fleetgrad.errors import InputError
-from fleetgrad.reports.rollout.departures import assign_departed_devices, compute_departed_share
+from fleetgrad.reports.rollout.departures import (
+    assign_departed_devices,
+    compute_departed_share,
+    find_reassigned_devices,
+)
 from fleetgrad.reports.rollout.history import (
     SETTLING_SECONDS,
     ArmAssignment,
@@ -59,15 +63,18 @@ def _choose_start(history: ArmHistory, names: list[str], earliest_start: float, 
     return float(starts[np.argmax((1 + np.arange(len(starts))) * (end - starts))]) if len(starts) else None
 
 
-def _assign_arms(history: ArmHistory, start: float) -> dict[str, ArmAssignment]:
-    """Return the groups of a period. No change after its `start` affects them."""
+def _assign_arms(history: ArmHistory, names: list[str], start: float, end: float) -> dict[str, ArmAssignment]:
+    """Return the groups at `start`. No later change that depends on a device's arm affects them."""
     earlier_history = {name: list_changes(changes, start) for name, changes in history.items()}
     arms = {
         name: changes[-1]
         for name, changes in earlier_history.items()
         if changes and is_random(changes[-1]) and changes[-1].unix_time + SETTLING_SECONDS <= start
     }
-    return arms | assign_departed_devices(earlier_history, arms)
+    arms |= assign_departed_devices(earlier_history, arms, names)
+    # A command of the last day may follow the end of the period's whole days.
+    reassigned_names = find_reassigned_devices(history, start, end - DAY_SECONDS)
+    return {name: arm for name, arm in arms.items() if name not in reassigned_names}
 
 
 def find_experiment(history: ArmHistory, names: list[str], first_time: float, end: float) -> Experiment:
@@ -78,9 +85,11 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
             "Pass --meter-names, a CSV file with the columns name and meter"
         )
     history = mark_nonrandom_arms(history)
-    for stage_time in reversed(list_stage_times(history, end)):
+    metered_history = {name: history[name] for name in names if name in history}
+    stage_times = {*list_stage_times(history, end), *list_stage_times(metered_history, end)}
+    for stage_time in sorted(stage_times, reverse=True):
         start = _choose_start(history, names, max(stage_time + SETTLING_SECONDS, first_time), end)
-        arms = {} if start is None else _assign_arms(history, start)
+        arms = {} if start is None else _assign_arms(history, names, start, end)
         selected = {index: arms.pop(name) for index, name in enumerate(names) if name in arms}
         if start is not None and selected:
             devices = [(history[names[index]], arm.may_act) for index, arm in selected.items()]

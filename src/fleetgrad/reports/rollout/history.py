@@ -13,7 +13,7 @@ from fleetgrad.reports.rollout.randomization import BALANCE_TAIL_PROBABILITY, co
 
 SETTLING_SECONDS = HOUR_SECONDS
 """An online device learns of a new arm within this time."""
-_MIN_STAGE_FRACTION = 0.1
+MIN_STAGE_FRACTION = 0.1
 """Of the devices with a random arm. A change of fewer devices' share starts no stage."""
 
 
@@ -95,14 +95,14 @@ def list_stage_times(history: ArmHistory, end: float) -> list[float]:
     stage_times, random_count, assigned_count, departure_count = [-math.inf], 0, 0, 0
     for unix_time, pairs in sorted(changes_by_time.items()):
         departed_arms = [old for old, new in pairs if old and is_random(old) and not is_random(new)]
-        is_exclusion = len(departed_arms) > _MIN_STAGE_FRACTION * random_count and is_random_sample(
+        is_exclusion = len(departed_arms) > MIN_STAGE_FRACTION * random_count and is_random_sample(
             departed_arms
         )
         random_count += sum(is_random(new) - bool(old and is_random(old)) for old, new in pairs)
         new_count = sum(is_random(new) for old, new in pairs if old)
         assigned_count, departure_count = assigned_count + new_count, departure_count + len(departed_arms)
         is_assignment = new_count and (
-            assigned_count > _MIN_STAGE_FRACTION * random_count
+            assigned_count > MIN_STAGE_FRACTION * random_count
             or unix_time < stage_times[-1] + SETTLING_SECONDS
         )
         if is_assignment or is_exclusion or departure_count > random_count:

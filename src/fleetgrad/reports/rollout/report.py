@@ -50,7 +50,7 @@ class RolloutReport:
     acting_count: int
     control_count: int
     unassigned_count: int
-    """Meters that are not enrolled, or had no random arm at the start of the period."""
+    """Meters that are not enrolled, had no random arm at the period's start, or were reassigned."""
     incomplete_count: int
     """Meters left out because they lack more than a tenth of the period's readings."""
     exclusions: dict[str, ArmExclusions]

@@ -1,0 +1,16 @@
+import numpy as np
+import pytest
+
+from tests.reports.test_pilots import start_pilot
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="savings-1: a revocation with balanced arms is an exclusion"
+)
+def test_balanced_revocation_does_not_hide_harmed_homes():
+    pilot = start_pilot()
+    acting, control = (np.flatnonzero(pilot.is_acting[:, -1] == arm).tolist() for arm in (True, False))
+    pilot.effect_kw[:] = 0
+    pilot.control_kw[acting[:8] + control[-8:]] += 8
+    pilot.remove_devices(7, acting[:8] + control[:8], "revoke")
+    assert pilot.create_report(9).metrics["energy_kwh"].describe_direction() != "lower"
