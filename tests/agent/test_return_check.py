@@ -67,3 +67,32 @@ def test_one_missing_observation_in_each_episode_does_not_end_the_check():
         actor.record_reward(0)
         decisions += run_episodes(actor, [alternatives])
     assert decisions == [1] * 3 + [0, 1] * 4 + [0] * 9
+
+
+def run_two_step_episodes(missing_observations=(), missing_rewards=()):
+    """The arguments contain (episode, step) indexes. The policy is harmful in step 1 from episode 0 on."""
+    actor, decisions = Actor(BASIS, 0), []
+    run_episodes(actor, create_returns(-10, -7, 20))
+    for episode_index in range(83):
+        is_policy_episode = False
+        for step_index, rewards in enumerate([(-5, -4), (-5, -30)]):
+            index = episode_index, step_index
+            observation = OBSERVATION * (math.nan if index in missing_observations else 1)
+            has_action = actor.select_action(POLICY, observation) is not None
+            actor.record_reward(math.nan if index in missing_rewards else rewards[has_action])
+            is_policy_episode |= has_action
+        actor.end_episode()
+        decisions.append(int(is_policy_episode))
+    return decisions
+
+
+@pytest.mark.parametrize(("episode_indexes", "step_index"), [(range(42, 52), 1), (range(83), 0)])
+def test_partial_episodes_start_a_refusal_but_do_not_end_it(episode_indexes, step_index):
+    decisions = run_two_step_episodes({(index, step_index) for index in episode_indexes})
+    assert decisions == [1] * 3 + ([0, 1] * 4 + [0] * 32) * 2
+
+
+@pytest.mark.parametrize(("name", "first_index"), [("missing_observations", 4), ("missing_rewards", 3)])
+def test_first_trial_with_partial_episodes_is_repeated(name, first_index):
+    decisions = run_two_step_episodes(**{name: {(index, 1) for index in range(first_index, 11, 2)}})
+    assert decisions[:54] == ([1] * 3 + [0, 1] * 4) * 2 + [0] * 32

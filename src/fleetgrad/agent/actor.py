@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -21,6 +22,8 @@ from fleetgrad.protocol.messages import DeviceActivity
 
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
+_MAX_FAULTY_STEP_FRACTION = 0.1
+"""With more `FAULTY` steps, an episode's return is partly that of the fallback."""
 _POLICY_ACTIVITIES = {DeviceActivity.LATEST_VERSION, DeviceActivity.OLDER_VERSION}
 
 logger = logging.getLogger(__name__)
@@ -61,7 +64,7 @@ class Actor:
         self._check = ReturnCheck()
         self._input_check = InputCheck()
         self._rewards: list[float] = []
-        self._activities: set[DeviceActivity] = set()
+        self._activities: Counter[DeviceActivity] = Counter()
         """These two are of the current episode."""
 
     def select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
@@ -115,13 +118,8 @@ class Actor:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
-        activities = self._activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
-        is_policy_episode = bool(activities) and activities <= _POLICY_ACTIVITIES
-        if self._activities == {DeviceActivity.OFF}:
-            self._check.record_reference(sum(self._rewards))
-        elif is_policy_episode or self._activities == {DeviceActivity.REFUSING}:
-            self._check.record_episode(sum(self._rewards))
-        self._rewards, self._activities = [], set()
+        self._record_return()
+        self._rewards, self._activities = [], Counter()
         fault = self._input_check.end_episode()
         if fault and fault != self.source.fault:
             logger.error("the actor withholds its gradients: fault=%s", fault.name)
@@ -137,9 +135,21 @@ class Actor:
             values = compute_full_gradient(spec, self._parameters, trajectories, discount=self._discount)
             self.source.put_gradient(Gradient(self._policy, values))
 
+    def _record_return(self) -> None:
+        activities, episode_return = set(self._activities), sum(self._rewards)
+        valid_activities = activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
+        if activities == {DeviceActivity.OFF}:
+            self._check.record_reference(episode_return)
+        elif activities == {DeviceActivity.REFUSING}:
+            is_partial = not math.isfinite(episode_return) and any(map(math.isfinite, self._rewards))
+            self._check.record_episode(episode_return, is_partial)
+        elif valid_activities and valid_activities <= _POLICY_ACTIVITIES:
+            faulty_fraction = self._activities[DeviceActivity.FAULTY] / self._activities.total()
+            self._check.record_episode(episode_return, faulty_fraction > _MAX_FAULTY_STEP_FRACTION)
+
     def _set_activity(self, activity: DeviceActivity) -> None:
         self.source.activity = activity
-        self._activities.add(activity)
+        self._activities[activity] += 1
 
     def _load_policy(self, policy: Policy) -> None:
         if self._policy is None or self._policy.version != policy.version:

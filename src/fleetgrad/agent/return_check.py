@@ -1,6 +1,6 @@
 """The check of a device without a model: it compares the measured returns of the policy and the fallback.
 
-clients/c/src/return_check.c makes the same decisions.
+clients/c/src/return_check.c makes the same decisions, but has no `is_partial`.
 """
 
 import math
@@ -24,16 +24,24 @@ class ReturnCheck:
         self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
         self._fallback_return = 0.0
         self._keeps_reference = False
-        """True if the trial lacks a return of the policy. A lasting drop then starts another trial."""
+        """True if a policy return is missing or an episode partial. A lasting drop then repeats the trial."""
+        self._is_refused = False
 
     @property
     def allows_policy(self) -> bool:
         count = self._remaining_count
         return count == 0 or (count < _TRIAL_EPISODE_COUNT and count % 2 == 1)
 
-    def record_episode(self, episode_return: float) -> None:
-        """Call it after each episode in which the policy acted whenever `allows_policy` was true."""
+    def record_episode(self, episode_return: float, is_partial: bool = False) -> None:
+        """Call it after each episode in which the policy acted whenever `allows_policy` was true.
+
+        An episode with `is_partial` lacks some actions or rewards. It can start a refusal, but it cannot
+        end one, or make the policy's returns the reference.
+        """
         if self._remaining_count:
+            self._keeps_reference |= is_partial
+            if is_partial and self._is_refused:
+                episode_return = math.nan
             if not self.allows_policy:
                 self._fallback_return = episode_return
             elif math.isfinite(advantage := episode_return - self._fallback_return):
@@ -44,7 +52,8 @@ class ReturnCheck:
             if self._remaining_count == _TRIAL_EPISODE_COUNT:
                 self._policy_advantage = -sys.float_info.min  # without a complete pair, the refusal stays
             elif self._remaining_count == 0:
-                if self._policy_advantage < 0:
+                self._is_refused = self._policy_advantage < 0
+                if self._is_refused:
                     self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
                 if self._remaining_count or not self._keeps_reference:
                     self._episode_count = 0

@@ -1,0 +1,15 @@
+# variant-1: An intermittent sensor during a trial ends a refusal
+
+Found by the model tester of the second retest. With an indoor sensor that failed from noon during a trial, a refused, harmful policy acted on
+134 or 135 of 180 days for 6 of 10 seeds. 0.6.0 did not. One missing reward in each fallback episode of the first trial gave 176 days, also in 0.6.0.
+
+**Cause.** Since the fix of [field-4](field-4-missing-values-accept-bad-policy.md), an episode with one valid step counted as the policy's, so noise decided
+the trial. A first trial without a return of the fallback reset the reference.
+
+**Fix.** An episode is partial if over 10% of its steps are faulty, or if the fallback lacks some rewards. It cannot end a refusal or reset the
+reference. It can start a refusal: otherwise a lasting sensor fault would disable the check.
+
+**Test.** `test_partial_episodes_start_a_refusal_but_do_not_end_it` and `test_first_trial_with_partial_episodes_is_repeated` in tests/agent/test_return_check.py.
+
+**Cost.** A refusal lasts as long as such a sensor fault. The C check receives only returns, so it cannot distinguish four missing returns of the
+fallback from firmware that never measures them, and accepts the policy as before. So does `Actor` if those four episodes have no reward at all.
