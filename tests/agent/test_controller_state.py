@@ -250,6 +250,11 @@ def test_outdoor_sensor_that_contradicts_the_forecast_does_not_select_the_mode(t
         ((-5, 32), 72, (23, 25), 26, "cooling"),
         ((32, -5), 72, (27, 26.5), 22, "cooling"),
         ((-5, 32), 72, (12, 13), 26, "heating"),
+        ((-5, 32), 200, (12, 16), 26, "heating"),
+        ((32, -5), 200, (27, 25), 22, "cooling"),
+        ((-5, 32), 200, (12, 22), 26, "cooling"),
+        ((-5, 32), 200, range(12, 23), 26, "cooling"),
+        ((32, -5), 200, (29, 25), 19, "heating"),
     ],
 )
 def test_changed_override_runs_no_equipment_against_the_weather(

@@ -29,6 +29,8 @@ _MAX_OUTDOOR_CHANGE = 8.0
 _MIN_MEASURED_HOUR_COUNT = 18
 _BALANCE_TEMPERATURE = 15.0
 """In °C. A building heats below this mean of fewer measured hours, which may all be at night."""
+_MAX_ADJUSTMENT = 2.0
+"""In K. A change of the override up to this size is an adjustment, also near the preferred temperature."""
 _SETPOINT_RANGE = (-50.0, 90.0)  # excludes DISABLED_SETPOINT
 
 
@@ -230,13 +232,17 @@ class ControlState:
         """Return whether a change of the override from `held` to `temperature` takes the weather's mode.
 
         It does if the other mode would run equipment against the weather. Once the mode has lasted a day,
-        every change does, except to a value between `preferred` and a `held` that needs more of that mode.
+        every change does, except an adjustment towards `preferred` of a `held` that needs more of that mode.
+        An adjustment is small, or ends nearer to its start than to `preferred`. An hour's steps add up.
         """
         sign = 1 if self.is_heating else -1
         if sign * (temperature - (preferred if math.isnan(indoor) else indoor)) < 0:
             return True
         is_reduction = sign * preferred < sign * temperature < sign * held
-        return self.mode_hour_count >= HOUR_COUNT and not is_reduction
+        start = self.previous_hour.override.temperature if self.previous_hour.override else held
+        change = abs(temperature - start)
+        is_adjustment = change <= _MAX_ADJUSTMENT or change < abs(temperature - preferred)
+        return self.mode_hour_count >= HOUR_COUNT and not (is_reduction and is_adjustment)
 
     def hold_override(
         self, temperature: float, is_heating: bool, switch: Switch, indoor: float, preferred: float
