@@ -6,11 +6,14 @@ import threading
 import time
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from fleetgrad.agent import callbacks
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.agent.sources import Gradient
+from fleetgrad.agent.store import FileStore
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.errors import FleetgradError
@@ -28,20 +31,28 @@ def raise_exit(*arguments):
     raise SystemExit
 
 
+def serve_requests(gateway, udp_socket, is_complete):
+    deadline = time.monotonic() + 30
+    while not is_complete():
+        assert time.monotonic() < deadline
+        if select.select([udp_socket], [], [], 0.01)[0]:
+            datagram, address = udp_socket.recvfrom(2048)
+            for reply in gateway.exchange_datagram(datagram):
+                udp_socket.sendto(reply, address)
+
+
 def assert_runtime_follows_the_cluster(directory, source=None, listener=None, is_ready=lambda: True):
     world = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1)
     gateway, version = ScriptedGateway(world), update_job(world, PROVISIONED)
 
     def serve_until(expected):
-        deadline = time.monotonic() + 30
-        while (
-            not (policy := runtime.policy) or (policy.version, policy.may_act) != expected or not is_ready()
-        ):
-            assert time.monotonic() < deadline
-            if select.select([udp_socket], [], [], 0.01)[0]:
-                datagram, address = udp_socket.recvfrom(2048)
-                for reply in gateway.exchange_datagram(datagram):
-                    udp_socket.sendto(reply, address)
+        serve_requests(
+            gateway,
+            udp_socket,
+            lambda: (
+                (policy := runtime.policy) and (policy.version, policy.may_act) == expected and is_ready()
+            ),
+        )
 
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
         udp_socket.bind(("127.0.0.1", 0))
@@ -113,3 +124,58 @@ def test_blocking_listener_and_fault_hide_no_stop_and_no_rollback(tmp_path, monk
     assert_runtime_follows_the_cluster(tmp_path, source, listener)
     is_released.set()
     assert not timeouts
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_blocking_listener_loses_no_outcome(tmp_path, monkeypatch, caplog, is_restarted):
+    def provide_gradient(request):
+        return Gradient(request.policy, np.ones_like(basis.initial_parameters))
+
+    def record_outcome(name, submission, outcome, now):
+        sequences.append(submission.sequence)
+        if len(sequences) == 1:
+            is_released.wait(60)
+
+    def serve_rounds(is_complete):
+        while not is_complete():
+            serve_requests(gateway, udp_socket, lambda: is_complete() or gateway.count_pending_submissions())
+            world.commit_round()
+
+    sequences, is_released, listener = [], threading.Event(), AgentListener()
+    listener.record_outcome = record_outcome
+    monkeypatch.setattr(callbacks, "_CLOSE_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("fleetgrad.agent.runtime._MAX_CALLBACK_WAIT_SECONDS", 0.1)
+    world, basis = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1), BlockBasis(SMALL_SPEC)
+    gateway, options = ScriptedGateway(world), {"compute_seconds": 0.01, "byte_budget": 10**8}
+    update_job(world, PROVISIONED)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        arguments = create_identity(world, udp_socket.getsockname()[1]), tmp_path, basis
+        source = SimpleNamespace(provide_gradient=provide_gradient)
+        with AgentRuntime(*arguments, source, listener=listener, **options):
+            serve_rounds(lambda: sequences)
+            if not is_restarted:
+                serve_rounds(lambda: "listener exceeds timeout_seconds" in caplog.text)
+                next_sequence = FileStore(tmp_path).read("session")["outbox"]["next_sequence"]
+                is_released.set()
+                serve_rounds(lambda: max(sequences) > next_sequence)
+        if is_restarted:
+            with AgentRuntime(*arguments, listener=listener, **options):
+                serve_rounds(lambda: sequences[0] in sequences[1:])
+    is_released.set()
+    assert sequences.count(sequences[0]) == 1 + is_restarted
+
+
+def test_full_queue_skips_no_outcome_and_no_permission():
+    calls, is_released, listener = [], threading.Event(), AgentListener()
+    listener.record_request = lambda: is_released.wait(60)
+    listener.record_reply = listener.record_outcome = listener.record_permission = calls.append
+    worker = callbacks.CallbackWorker("listener", timeout_seconds=0)
+    wrapper = callbacks.CallbackGuard("device").wrap_listener(listener, worker)
+    wrapper.record_request()
+    wrapper.record_reply("reply")
+    wrapper.record_outcome("outcome")
+    wrapper.record_permission("permission")
+    is_released.set()
+    worker.close()
+    assert calls == ["outcome", "permission"]

@@ -12,6 +12,7 @@ from fleetgrad.agent.listener import AgentListener
 Result = TypeVar("Result")
 
 _CLOSE_TIMEOUT_SECONDS = 10.0
+_REQUIRED_METHOD_NAMES = {"record_outcome", "record_permission"}
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +40,8 @@ class CallbackGuard:
                 worker.start_callback(
                     lambda: self.run_callback(
                         f"listener.{name}", lambda: getattr(listener, name)(*arguments), None
-                    )
+                    ),
+                    is_required=name in _REQUIRED_METHOD_NAMES,
                 )
 
             return call_method
@@ -59,19 +61,34 @@ class CallbackWorker(Generic[Result]):
         self._callbacks: queue.SimpleQueue[Callable[[], Result | None] | None] = queue.SimpleQueue()
         self._results: deque[Result] = deque(maxlen=1)
         self._pending_count = 0
+        self._required_count = 0
+        """The number of pending callbacks up to and including the last one with `is_required`."""
         self._condition = threading.Condition()
         self._thread = threading.Thread(target=self._run_callbacks, name=name, daemon=True)
 
-    def start_callback(self, callback: Callable[[], Result | None]) -> None:
-        """Queue `callback`, or skip it beyond `max_pending_count`. If it is the only one, wait for it."""
+    def start_callback(self, callback: Callable[[], Result | None], is_required: bool = False) -> None:
+        """Queue `callback`, and wait for it if it is the only one.
+
+        Beyond `max_pending_count` it is skipped, unless `is_required`.
+        """
         if self._thread.ident is None:
             self._thread.start()
         with self._condition:
-            if self._pending_count < self._max_pending_count:
+            if is_required or self._pending_count < self._max_pending_count:
                 self._pending_count += 1
+                if is_required:
+                    self._required_count = self._pending_count
                 self._callbacks.put(callback)
                 if self._pending_count == 1 and not self._condition.wait(self._timeout_seconds):
-                    logger.warning("%s exceeds timeout_seconds=%g", self._thread.name, self._timeout_seconds)
+                    logger.warning(
+                        "%s exceeds timeout_seconds=%g; calls beyond max_pending_count=%d may be skipped",
+                        self._thread.name,
+                        self._timeout_seconds,
+                        self._max_pending_count,
+                    )
+
+    def has_required_callbacks(self) -> bool:
+        return self._required_count > 0
 
     def take_result(self) -> Result | None:
         return self._results.pop() if self._results else None
@@ -87,4 +104,5 @@ class CallbackWorker(Generic[Result]):
                 self._results.append(result)
             with self._condition:
                 self._pending_count -= 1
+                self._required_count = max(self._required_count - 1, 0)
                 self._condition.notify()

@@ -62,16 +62,19 @@ class Agent:
         rng: random.Random | None = None,
         lease_seconds: float = LEASE_SECONDS,
         get_unix_time: Callable[[], float] = time.time,
+        has_pending_outcomes: Callable[[], bool] = lambda: False,
     ) -> None:
         """`byte_budget` is for any hour; `compute_seconds` passes from a gradient request to `submit`.
 
         `get_unix_time` only shortens a saved lease by the time for which the agent did not run.
+        `has_pending_outcomes` is true while an asynchronous `listener` has not completed a `record_outcome`.
         """
         rng = rng or random.Random()
         self.identity = identity
         self.refusal_reason: RefusalReason | None = None
         """Why the last request was refused, or None if it was served."""
         self._listener = listener or AgentListener()
+        self._has_pending_outcomes = has_pending_outcomes
         self._channel = channel = Channel(identity, overhead, rng)
         self._planner = planner = SlotPlanner(channel.link, compute_seconds, rng)
         self._sync = sync = PolicySync(identity.spec, identity.server_public_key)
@@ -150,6 +153,9 @@ class Agent:
         """
         if self._sync.may_act and now >= self._expiry_time:
             self._apply_lease(now)  # the listener learns of an expiry before any other work
+        if self._outbox.unreported_submissions and not self._has_pending_outcomes():
+            self._outbox.unreported_submissions.clear()
+            self._save_session(now)
         if not is_online:
             if now >= self._save_time + MAX_UNSAVED_SECONDS / 2:
                 self._save_session(now)
@@ -267,6 +273,8 @@ class Agent:
             item = self._outbox.items.get(outcome.sequence)
             if item is not None and outcome.code.is_terminal:
                 self._listener.record_outcome(self.identity.name, item.submission, outcome, now)
+                if self._has_pending_outcomes():
+                    self._outbox.unreported_submissions.append(item.submission)
                 del self._outbox.items[outcome.sequence]
                 self._outbox.needs_recovery |= outcome.code == OutcomeCode.CONFLICT
             elif item is not None:

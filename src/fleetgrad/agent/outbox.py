@@ -39,6 +39,8 @@ class OutboxItem:
 class Outbox:
     def __init__(self) -> None:
         self.items: dict[int, OutboxItem] = {}
+        self.unreported_submissions: list[Submission] = []
+        """Those whose terminal outcome the listener has not processed. A restart queries them again."""
         self.next_sequence = 1
         self.needs_recovery = True
         """True until the coordinator has said which sequence numbers are used."""
@@ -47,6 +49,8 @@ class Outbox:
     def has_capacity(self) -> bool:
         """False also while a submission is paused or never arrives: another one would do the same."""
         if self.needs_recovery or len(self.items) >= MAX_IN_FLIGHT or self.next_sequence > MAX_SEQUENCE:
+            return False
+        if self.unreported_submissions:  # later outcomes would evict theirs from the coordinator
             return False
         return not any(
             item.is_paused or item.unanswered_count > _MAX_UNANSWERED_COUNT for item in self.items.values()
@@ -84,8 +88,9 @@ class Outbox:
             self.items[query.sequence].query_time = query_time
 
     def to_document(self) -> Document:
-        submissions = [b64encode(encode_submission(item.submission)).decode() for item in self.items.values()]
-        return {"next_sequence": self.next_sequence, "submissions": submissions}
+        submissions = self.unreported_submissions + [item.submission for item in self.items.values()]
+        texts = [b64encode(encode_submission(submission)).decode() for submission in submissions]
+        return {"next_sequence": self.next_sequence, "submissions": texts}
 
     def restore(self, document: Document) -> None:
         """Make a query due for every submission. The state may be an old copy, so recovery stays on."""

@@ -105,6 +105,7 @@ class AgentRuntime:
                 byte_budget=byte_budget,
                 overhead=self._transport.overhead,
                 compute_seconds=compute_seconds,
+                has_pending_outcomes=listener_worker.has_required_callbacks,
             )
             self._resources = resources.pop_all()
 
