@@ -13,3 +13,4 @@ reference. It can start a refusal: otherwise a lasting sensor fault would disabl
 
 **Cost.** A refusal lasts as long as such a sensor fault. The C check receives only returns, so it cannot distinguish four missing returns of the
 fallback from firmware that never measures them, and accepts the policy as before. So does `Actor` if those four episodes have no reward at all.
+That case is open: `test_first_trial_without_fallback_returns_is_repeated` in tests/known_issues/test_controller.py.

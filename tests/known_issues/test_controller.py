@@ -67,3 +67,16 @@ def test_plan_of_the_wrong_length_is_always_reported(tmp_path, date, hour_count,
     controller = create_controller(tmp_path)
     run_day(controller, None, create_plan(hour_count=hour_count)._replace(date=date), hours)
     assert controller.fault == DeviceFault.INVALID_PLAN
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="variant-1: a first trial without fallback returns is final"
+)
+def test_first_trial_without_fallback_returns_is_repeated():
+    check, permissions = ReturnCheck(), []
+    for index in range(200):
+        policy_return = -7 if index < 20 else -30
+        fallback_return = np.nan if index < 31 else -10
+        permissions.append(check.allows_policy)
+        check.record_episode(policy_return if check.allows_policy else fallback_return)
+    assert not all(permissions[31:])
