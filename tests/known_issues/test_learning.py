@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.errors import InputError
 from fleetgrad.learning.defence.monitor import CONFIDENCE, check_version
+from fleetgrad.learning.margin import check_job_margin
 from fleetgrad.learning.optimizer.state import OptimizerState
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.coordinator import test_hostile_participation as participation
@@ -89,3 +91,9 @@ def test_small_honest_fleet_rarely_pauses():
         INVENTORY_PATH.with_name("valve.toml"), [*overrides, "evaluation.episode_count=8"]
     )
     assert sum(simulate_scenario(scenario, 1).report.paused_rounds.values()) <= 12  # of 120 rounds
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="margin-3: `unfiltered` only warns")
+def test_unfiltered_job_is_refused_by_default():
+    with pytest.raises(InputError):
+        check_job_margin(load_scenario(None, ["learning.algorithm=unfiltered"]).job)
