@@ -228,3 +228,12 @@ def test_observation_keys_are_compared_for_a_job_that_stored_none():
     job = Job(job.config, replace(job.inputs, observation_keys=None))
     with pytest.raises(InputError, match="cannot change observation_keys"):
         capture_job_update(create_room_job(observation_key="tariff"), job, archive.state.spec)
+
+
+def test_upload_without_is_exact_keeps_the_committed_value():
+    environment = replace(TANK_JOB.environment, simulator=SimulatorConfig(is_exact=False))
+    archive = create_archive(replace(TANK_JOB, environment=environment))
+    job = read_job(archive)
+    request = create_request(archive, replace(job.config, environment=TANK_JOB.environment), job.inputs)
+    archive.append_entries([plan_write(archive, request).entry])
+    assert read_job(archive).config.environment.simulator.is_exact is False

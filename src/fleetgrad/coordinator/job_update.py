@@ -2,6 +2,7 @@
 
 import msgspec
 import safetensors.numpy
+from msgspec.structs import replace
 
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
@@ -75,6 +76,7 @@ def create_job_update(
     try:
         config = msgspec.json.decode(job_json, type=JobConfig)
         inputs = msgspec.msgpack.decode(data, type=JobInputs)
+        config = replace(config, environment=config.environment.inherit_defaults(current.config.environment))
         job_json = msgspec.json.encode(config)  # an omitted key would get an earlier release's default
         check_environment_name(*(c.environment.name for c in (config, current.config, first_config)))
         changes = list_job_changes(current, Job(config, inputs))
