@@ -14,3 +14,11 @@ def test_balanced_revocation_does_not_hide_harmed_homes():
     pilot.control_kw[acting[:8] + control[-8:]] += 8
     pilot.remove_devices(7, acting[:8] + control[:8], "revoke")
     assert pilot.create_report(9).metrics["energy_kwh"].describe_direction() != "lower"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recheck-1: it is taken for attrition")
+def test_small_label_that_is_excluded_before_a_pilot_is_in_neither_group():
+    pilot = start_pilot(0, fraction=0.05)
+    pilot.remove_devices(3, np.flatnonzero(~pilot.is_acting[:, -1])[:4].tolist(), "label")
+    pilot.set_share(3.5, 0.5)
+    assert pilot.create_report().unassigned_count == 4
