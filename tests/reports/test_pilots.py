@@ -265,3 +265,10 @@ def test_regional_share_is_not_reported_with_the_earlier_groups(is_regional_file
     assert experiment.start == FIRST_TIME + 86400 * first_day + 3600
     assert experiment.meter_indexes.tolist() == list(indexes)
     assert experiment.is_acting.tolist() == pilot.is_acting[indexes, -1].tolist()
+
+
+def test_small_label_that_is_raised_to_one_makes_the_report_unreliable():
+    pilot = start_pilot()
+    pilot.label_devices(4.1, np.flatnonzero(~pilot.is_acting[:, -1])[:4], type="shop")
+    pilot.set_share(4.1, 1, type="shop")
+    assert not pilot.create_report().metrics["energy_kwh"].is_reliable

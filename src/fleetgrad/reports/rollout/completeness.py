@@ -12,8 +12,8 @@ from fleetgrad.reports.rollout.readings import MeterReadings
 
 MIN_ARM_METER_COUNT = 10
 _MIN_PRESENT_FRACTION = 0.9
-_MAX_DEPARTED_SHARE = 0.05
-"""Of a group's device-hours. Beyond it, the difference no longer describes the policy."""
+_MAX_DEPARTED_SHARES = {"acting": 0.05, "control": 0.01}
+"""Of a group's device-hours. Control devices that act hide an effect that the acting group still has."""
 _EXAMPLE_COUNT = 5
 
 
@@ -94,7 +94,7 @@ class CompleteMeters:
         """Return why the assigned groups do not show the policy's effect, or an empty string."""
         shares = self._experiment.departed_shares[self._is_complete]
         for name, is_member in (("acting", self.is_acting), ("control", ~self.is_acting)):
-            if (share := shares[is_member].mean()) > _MAX_DEPARTED_SHARE:
+            if (share := shares[is_member].mean()) > _MAX_DEPARTED_SHARES[name]:
                 return f"the {name} group's devices were outside their arm for {share:.0%} of the time"
         return ""
 

@@ -125,7 +125,7 @@ def find_reassigned_devices(history: ArmHistory, start: float, end: float) -> se
     for name, changes in history.items():
         pairs = [(old, new) for old, new in pairwise(list_changes(changes, end)) if new.unix_time >= start]
         for old, new in pairs[:1]:
-            if is_random(old) and new.fraction > 0:
+            if is_random(old) and is_random(new):
                 departures.append(_Departure(name, old, new.unix_time))
             if new.fraction > old.fraction:
                 raised_names.add(name)
