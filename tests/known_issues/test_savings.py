@@ -22,3 +22,11 @@ def test_small_label_that_is_excluded_before_a_pilot_is_in_neither_group():
     pilot.remove_devices(3, np.flatnonzero(~pilot.is_acting[:, -1])[:4].tolist(), "label")
     pilot.set_share(3.5, 0.5)
     assert pilot.create_report().unassigned_count == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recheck-3: the limit of 1% counts hours")
+def test_raised_share_of_a_few_ordinary_homes_leaves_the_report_reliable():
+    pilot = start_pilot()
+    pilot.label_devices(5, np.flatnonzero(~pilot.is_acting[:, -1])[:3].tolist(), staff="yes")
+    pilot.set_share(5, 1, staff="yes")
+    assert pilot.create_report().metrics["energy_kwh"].describe_direction() != "unreliable"
