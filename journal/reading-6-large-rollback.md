@@ -1,11 +1,11 @@
-# reading-6: A rollback must fit one entry
+# reading-6: A rollback had to fit one entry
 
 Found by the model tester of the `review` area. It was found by reading.
 
 **Cause.** That of [scale-2](scale-2-large-rollback.md).
 
-**Fix.** Open.
+**Fix.** The same, also for automatic rollbacks.
 
-**Test.** tests/known_issues/test_operator.py, as an expected failure
+**Test.** tests/server/test_large_rollback.py
 
-**Cost.** None yet.
+**Cost.** That of scale-2.

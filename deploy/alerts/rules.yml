@@ -231,3 +231,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 5 GB free, or will be full within a week."
           runbook: docs/runbook.md#fleetgraddiskfilling
+
+      - alert: FleetgradBackupMissing
+        expr: min by (job) (fleetgrad_backup_age_seconds) > 600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No backup has succeeded for over an hour.
+          runbook: docs/runbook.md#fleetgradbackupmissing

@@ -167,3 +167,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="FleetgradOverloaded"}', value: 1}]
+
+  - name: backups report to one replica, and fail from minute 100
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_backup_age_seconds{job="fleetgrad", instance="a"}', values: 150x100 210+60x100}
+      - {series: 'fleetgrad_backup_age_seconds{job="fleetgrad", instance="b"}', values: Inf+0x200}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="FleetgradBackupMissing"}', eval_time: 100m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertname="FleetgradBackupMissing", alertstate="firing"})
+        eval_time: 175m
+        exp_samples: [{labels: '{alertname="FleetgradBackupMissing"}', value: 1}]

@@ -31,10 +31,10 @@ from tests.server.harness import JOB, run_command
 class ArchiveCluster:
     """`intercept(request, answer)` stands for the network: it may delay, repeat or lose `answer(request)`."""
 
-    def __init__(self, root, monkeypatch):
+    def __init__(self, root, monkeypatch, **policy_settings):
         self.root, self._monkeypatch, self._restore_count = root, monkeypatch, 0
         self.intercept = lambda request, answer: answer(request)
-        policy = msgspec.structs.replace(JOB.policy, initial_schedule="none")
+        policy = msgspec.structs.replace(JOB.policy, initial_schedule="none", **policy_settings)
         create_cluster(root / "original", msgspec.structs.replace(JOB, policy=policy), plan_addresses())
         self.operators = [shutil.copytree(root / "original" / "administrator", root / name) for name in "ab"]
         self._open_cluster(root / "original")

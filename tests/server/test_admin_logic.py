@@ -99,12 +99,12 @@ def test_key_check_agrees_with_libsodium(coordinate, high_bit):
 
 def test_verification_finds_every_changed_entry(coordinator):
     entries = coordinator.archive.read_entries(1, 100)
-    summary = verify_log([entries[:2], entries[2:]])
+    summary = verify_log(lambda: [entries[:2], entries[2:]])
     assert (summary.head_hash, summary.version_count) == (coordinator.state.head_hash.hex(), 3)
     for index in range(len(entries) - 1):
         changed_entry = encode_entry(replace(decode_entry(entries[index]), unix_time=-1.0))
         with pytest.raises(ChainError, match=f"at index={index + 2}:"):
-            verify_log([[*entries[:index], changed_entry, *entries[index + 1 :]]])
+            verify_log([[*entries[:index], changed_entry, *entries[index + 1 :]]].copy)
 
 
 def test_verification_finds_weights_that_do_not_match_their_digest(coordinator):
@@ -112,7 +112,7 @@ def test_verification_finds_weights_that_do_not_match_their_digest(coordinator):
     entry = decode_entry(last_data)
     step = replace(entry.step, update=decode_entry(entries[-1]).step.update)
     with pytest.raises(ChainError, match="weights of version=3"):
-        verify_log([entries, [encode_entry(replace(entry, body=replace(entry.body, step=step)))]])
+        verify_log(lambda: [entries, [encode_entry(replace(entry, body=replace(entry.body, step=step)))]])
 
 
 def test_statistics_count_each_round_once_by_label_and_omit_per_device_labels(coordinator):

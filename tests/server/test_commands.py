@@ -7,6 +7,7 @@ import re
 import socket
 import ssl
 import stat
+import time
 from pathlib import Path
 
 import pytest
@@ -16,7 +17,7 @@ from fleetgrad.agent.identity import read_identity
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.deployment.backup import ARCHIVE_FILE, VERIFICATION_FILE
 from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.errors import InputError
+from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.protocol.messages import DeviceFault, DeviceSettings, Fetch, OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
@@ -289,6 +290,23 @@ def test_metrics_cover_the_alert_rules_and_the_manual_and_name_no_device(admin):
     names = {family.name + "_total" * (family.type == "counter") for family in families}
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "deploy/alerts/rules.yml").read_text())) <= names
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "docs/monitoring.md").read_text())) == names
+
+
+def test_backup_age_counts_only_successful_backups(run, admin, tmp_path):
+    def get_backup_age():
+        pages = [fetch_public_page(replica, "/metrics")[1] for replica in admin.replicas]
+        return min(float(re.search(r"^fleetgrad_backup_age_seconds (.+)", page, re.M)[1]) for page in pages)
+
+    start_time = time.monotonic()
+    run("backup", "create", tmp_path / "backup")
+    wait_until(lambda: get_backup_age() < time.monotonic() - start_time)
+    (tmp_path / "backup" / "archive.sqlite").write_bytes(b"damaged" * 1000)
+    wait_until(lambda: get_backup_age() > 2)
+    age_seconds = get_backup_age()
+    with pytest.raises(FleetgradError):
+        run("backup", "create", tmp_path / "backup")
+    wait_until(lambda: get_backup_age() != age_seconds)
+    assert get_backup_age() > age_seconds
 
 
 def test_metrics_show_labels_only_with_the_token(run, admin):

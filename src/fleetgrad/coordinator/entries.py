@@ -1,6 +1,7 @@
 """The entries of the hash-chained commit log. An entry is a format version byte, then MessagePack."""
 
 import hashlib
+from collections.abc import Callable
 
 import msgspec
 
@@ -165,6 +166,8 @@ class Rollback(_Record, frozen=True, tag="rollback"):
     source_version: int
     step: Step
     reason: str = ""
+    omits_update: bool = False
+    """True if `step.update` is empty because it would not fit one entry. Readers need release 0.7.0."""
 
 
 class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
@@ -225,6 +228,15 @@ class Entry(_Record, frozen=True):
     @property
     def step(self) -> Step | None:
         return self.body.step if isinstance(self.body, Round | Rollback | JobUpdate) else None
+
+    def apply_step(
+        self, parent: Coefficients, spec: PolicySpec, get_coefficients: Callable[[int], Coefficients]
+    ) -> Coefficients:
+        """Return the coefficients after this entry. The caller compares them with `step.policy_digest`."""
+        if isinstance(self.body, Rollback) and self.body.omits_update:
+            return get_coefficients(self.body.source_version)
+        update = self.step.update if self.step else b""
+        return parent.add_deltas(decode_update(update, spec.block_size, spec.block_count))
 
 
 _DECODER = msgspec.msgpack.Decoder(Entry)

@@ -1,13 +1,29 @@
 """Committing earlier weights as a new version."""
 
+from msgspec.structs import replace
+
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Rollback, Step
+from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES
 from fleetgrad.policy.update_codec import encode_update
 
 RESTORE_REASON = "restore from backup"
+_MAX_UPDATE_BYTES = MAX_ENTRY_BYTES - (16 << 10)
+"""The remainder is for the reason, the optimizer's state and the entry's header."""
 
 
-def create_rollback(
+def create_rollback(committed: CommittedState, source_version: int, reason: str) -> Rollback:
+    """Return the entry body that gives the next version earlier weights, within the size limit of an entry.
+
+    Releases before 0.7.0 need the update, so it is omitted only if it does not fit.
+    """
+    body = _create_complete_rollback(committed, source_version, reason)
+    if len(body.step.update) <= _MAX_UPDATE_BYTES:
+        return body
+    return replace(body, step=replace(body.step, update=b""), omits_update=True)
+
+
+def _create_complete_rollback(
     committed: CommittedState, source_version: int, reason: str, min_version: int = 0
 ) -> Rollback:
     """Return the entry body that gives the next version, or `min_version` if higher, earlier weights."""
@@ -24,6 +40,7 @@ def create_restore(
 
     Version numbers jump to the Unix time in milliseconds. A round lasts longer than a millisecond, so no
     earlier epoch, even one restored from the same backup, can have reached that number.
+    The entry never passes through etcd, so it has no size limit.
     """
     source_version = committed.state.version if source_version is None else source_version
-    return create_rollback(committed, source_version, RESTORE_REASON, int(unix_time * 1000))
+    return _create_complete_rollback(committed, source_version, RESTORE_REASON, int(unix_time * 1000))

@@ -5,10 +5,10 @@ import zlib
 import numpy as np
 
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import ChainError, Rollback, Round, Step, decode_entry, hash_entry
+from fleetgrad.coordinator.entries import ChainError, Entry, Rollback, Round, Step, decode_entry, hash_entry
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.state import apply_entry
-from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update
+from fleetgrad.policy.update_codec import UpdateDecodeError
 from fleetgrad.protocol.messages import OutcomeCode
 
 MAX_ENTRY_BYTES = 1 << 20
@@ -21,21 +21,22 @@ def validate_entry(committed: CommittedState, data: bytes) -> None:
         raise ChainError(f"the entry has {len(data)} bytes; the limit is {MAX_ENTRY_BYTES}")
     entry = decode_entry(data)
     apply_entry(committed.state, entry, hash_entry(data))
+    if isinstance(entry.body, Rollback):
+        _validate_rollback(committed, entry.body)
     if entry.step is not None:
-        _validate_step(committed, entry.step)
+        _validate_step(committed, entry, entry.step)
     if isinstance(entry.body, Round):
         _validate_round(committed, entry.body)
-    elif isinstance(entry.body, Rollback):
-        _validate_rollback(committed, entry.body)
 
 
-def _validate_step(committed: CommittedState, step: Step) -> None:
+def _validate_step(committed: CommittedState, entry: Entry, step: Step) -> None:
     state = committed.state
+    parent = committed.get_coefficients(state.version)
     try:
-        deltas = decode_update(step.update, state.spec.block_size, state.spec.block_count)
+        coefficients = entry.apply_step(parent, state.spec, committed.get_coefficients)
     except UpdateDecodeError as error:
         raise ChainError(f"the update of version={step.version} is corrupt: {error}") from error
-    if committed.get_coefficients(state.version).add_deltas(deltas).digest != step.policy_digest:
+    if coefficients.digest != step.policy_digest:
         raise ChainError(f"the coefficients of version={step.version} do not match its policy_digest")
 
 

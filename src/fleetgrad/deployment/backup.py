@@ -17,6 +17,7 @@ from fleetgrad.coordinator.entries import hash_entry
 from fleetgrad.deployment.server_key import confirm_public_key
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
+from fleetgrad.server.admin.api import ReportBackup
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 from fleetgrad.server.archiver.verification import receive_archive_file, remove_database, verify_archive
 from fleetgrad.server.files import (
@@ -161,6 +162,9 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                 state = archive.state
             _write_source(client, backup_directory)
             _verify_if_due(backup_directory)
+        # The backup is complete, also if this fails or a replica before release 0.7.0 refuses it.
+        with contextlib.suppress(InputError, UnavailableError):
+            client.send_request(ReportBackup(), bool)
         return BackupReport(
             head_index=state.head_index,
             head_hash=state.head_hash.hex(),

@@ -1,6 +1,8 @@
-"""Verifying a copy of the log from its first entry, in constant memory."""
+"""Verifying a copy of the log from its first entry, without holding it in memory."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -9,7 +11,6 @@ from fleetgrad.coordinator.entries import ChainError, Genesis, decode_entry, has
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
-from fleetgrad.policy.update_codec import decode_update
 from fleetgrad.server.admin.api import ReadReplicaEntries
 from fleetgrad.server.admin.documents import STORAGE_ONLY_STATE
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
@@ -36,8 +37,24 @@ class VerificationReport(msgspec.Struct, frozen=True):
     replicas: list[ReplicaVerification]
 
 
-def verify_log(pages: Iterable[list[bytes]], checks_policies: bool = True) -> LogSummary:
+def _rebuild_coefficients(
+    read_pages: Callable[[], Iterable[list[bytes]]], known_versions: dict[int, Coefficients], version: int
+) -> Coefficients:
+    """Replay the verified start of the log, whose rollbacks have their sources in `known_versions`."""
+    entries = (decode_entry(data) for page in read_pages() for data in page)
+    genesis = next(entries).body
+    assert isinstance(genesis, Genesis)
+    coefficients = genesis.decode_coefficients()
+    for entry in takewhile(lambda entry: not entry.step or entry.step.version <= version, entries):
+        coefficients = entry.apply_step(coefficients, genesis.spec, known_versions.__getitem__)
+    known_versions[version] = coefficients
+    return coefficients
+
+
+def verify_log(read_pages: Callable[[], Iterable[list[bytes]]], checks_policies: bool = True) -> LogSummary:
     """Replay the hash chain and the state machine, and rebuild each version's weights against its digest.
+
+    `read_pages` starts at the first entry. It is called again for each rollback that omits its update.
 
     Raises:
         ChainError: It names the first invalid entry.
@@ -45,7 +62,8 @@ def verify_log(pages: Iterable[list[bytes]], checks_policies: bool = True) -> Lo
     state: State | None = None
     coefficients: Coefficients | None = None
     version_count = 0
-    for page in pages:
+    get_coefficients = partial(_rebuild_coefficients, read_pages, {})
+    for page in read_pages():
         for data in page:
             index = state.head_index + 1 if state else 1
             try:
@@ -55,11 +73,10 @@ def verify_log(pages: Iterable[list[bytes]], checks_policies: bool = True) -> Lo
                 if isinstance(entry.body, Genesis) and checks_policies:
                     coefficients = entry.body.decode_coefficients()
                 if entry.step and coefficients:
-                    deltas = decode_update(entry.step.update, state.spec.block_size, state.spec.block_count)
-                    coefficients = coefficients.add_deltas(deltas)
+                    coefficients = entry.apply_step(coefficients, state.spec, get_coefficients)
                     if coefficients.digest != entry.step.policy_digest:
                         raise ChainError(f"the weights of version={state.version} do not match policy_digest")
-            except (ChainError, ValueError) as error:
+            except (ChainError, KeyError, ValueError) as error:
                 raise ChainError(f"verification failed at index={index}: {error}") from error
     if state is None:
         raise ChainError("the log has no entries")
@@ -86,12 +103,12 @@ def verify_replicas(directory: Path) -> VerificationReport:
     states = {replica.name: replica.state for replica in cluster_client.get_status().replicas}
     for replica in cluster_client.replicas:
         if states.get(replica.name) == STORAGE_ONLY_STATE:
-            pages = _iterate_archiver_pages(cluster_client, replica.name, head_index)
+            read_pages = partial(_iterate_archiver_pages, cluster_client, replica.name, head_index)
         else:
             client = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, replica.name)
-            pages = client.iterate_entry_pages(1, head_index)
+            read_pages = partial(client.iterate_entry_pages, 1, head_index)
         try:
-            log = verify_log(pages, checks_policies=verified_log is None)
+            log = verify_log(read_pages, checks_policies=verified_log is None)
         except (ChainError, InputError, UnavailableError) as error:
             results.append(ReplicaVerification(replica.name, str(error)))
             continue

@@ -93,7 +93,7 @@ class Archive:
         entry = decode_entry(data)
         next_state = apply_entry(self.entries.state, entry, hash_entry(data))
         if entry.step is not None:
-            self.policies.add_version(self.state.version, entry.step)
+            self.policies.add_version(self.state.version, entry, entry.step)
         self.entries.add_entry(entry, data)
         match entry.body:
             case Round():

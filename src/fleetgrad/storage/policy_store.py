@@ -5,7 +5,7 @@ from collections import OrderedDict
 from functools import cached_property, lru_cache
 
 from fleetgrad.arrays import IntArray
-from fleetgrad.coordinator.entries import ChainError, Genesis, Step
+from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, Step
 from fleetgrad.coordinator.updates import RECENT_VERSION_COUNT
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Block, Coefficients, create_block
@@ -58,17 +58,19 @@ class PolicyStore:
         for step_version in range(start_version + 1, version + 1):
             step_entry = entry if step_version == version else self._entries.find_version_entry(step_version)
             if step_entry and step_entry.step:
-                coefficients = coefficients.add_deltas(self._decode_update(step_entry.step.update))
+                coefficients = step_entry.apply_step(coefficients, self._spec, self.get_coefficients)
         expected = entry.step.policy_digest if entry.step else self._initial_coefficients.digest
         if coefficients.digest != expected:
             raise self._database.report_damage(f"table=checkpoints contradicts version={version}")
         self._store_in_cache(version, coefficients)
         return coefficients
 
-    def add_version(self, parent_version: int, step: Step) -> None:
+    def add_version(self, parent_version: int, entry: Entry, step: Step) -> None:
         """Record `step` inside the caller's transaction, with a checkpoint if it reaches or passes one."""
         parent = self.get_coefficients(parent_version)
-        coefficients = self._apply_step(parent, step)
+        coefficients = entry.apply_step(parent, self._spec, self.get_coefficients)
+        if coefficients.digest != step.policy_digest:
+            raise ChainError(f"the coefficients of version={step.version} do not match its policy_digest")
         checkpoint_version = get_checkpoint_version(step.version)
         if checkpoint_version > parent_version:
             checkpoint = coefficients if checkpoint_version == step.version else parent
@@ -105,12 +107,6 @@ class PolicyStore:
 
     def _decode_update(self, data: bytes) -> dict[int, IntArray]:
         return decode_update(data, self._spec.block_size, self._spec.block_count)
-
-    def _apply_step(self, parent: Coefficients, step: Step) -> Coefficients:
-        coefficients = parent.add_deltas(self._decode_update(step.update))
-        if coefficients.digest != step.policy_digest:
-            raise ChainError(f"the coefficients of version={step.version} do not match its policy_digest")
-        return coefficients
 
     def _read_block(self, block_index: int, checkpoint_version: int) -> Block | None:
         query = "SELECT CAST(data AS BLOB) FROM checkpoints WHERE block_index = ? AND version = ?"

@@ -43,6 +43,10 @@ class GetDashboard(_Request):
     requires_quorum: bool = True
 
 
+class ReportBackup(_Request):
+    """A backup run has succeeded. Only the replica's metrics record this."""
+
+
 class GetHeadIndex(_Request):
     pass
 
@@ -228,6 +232,7 @@ Request = (
     | GetServerKey
     | ListOutcomes
     | ListSuspects
+    | ReportBackup
     | ReadReplicaEntries
     | LogQuery
     | DeviceQuery

@@ -9,6 +9,7 @@ import time
 import msgspec
 from aiohttp import web
 
+from fleetgrad.coordinator.entries import Rollback
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
@@ -101,6 +102,9 @@ class AdminService:
             return await self._list_suspects(request)
         if isinstance(request, api.ReadReplicaEntries):
             return await self._monitor.fetch_entries(request.replica_name, request.first_index)
+        if isinstance(request, api.ReportBackup):
+            self._monitor.record_backup()
+            return True
         if isinstance(request, api.GetServerKey):
             return self._get_server_key(request.includes_private_key)
         if isinstance(request, api.GetStatus):
@@ -148,6 +152,8 @@ class AdminService:
                     plan = await self._reader.run_query(plan_write, request, plan, self._key_history)
                     if plan.entry is None:
                         return plan.result
+                    if isinstance(plan.body, Rollback):
+                        await self._releases.check_rollback(plan.body)
                     if await self._log.append(plan.result.head_index, plan.entry):
                         fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
                         logger.info("committed an administrator's entry", extra={"fields": fields})

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad import __version__
+from fleetgrad.coordinator.entries import Rollback
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.conflicts import is_stop
@@ -42,6 +43,11 @@ class ReleaseRecord:
             with contextlib.suppress(FleetgradError):
                 await self._collect_releases()
             await asyncio.sleep(_POLL_SECONDS)
+
+    async def check_rollback(self, body: Rollback) -> None:
+        if body.omits_update:
+            await self._collect_releases()
+            check_releases(api.RollBackPolicy, self._releases, "0.7.0")
 
     async def check_request(self, request: api.WriteRequest) -> None:
         """Raise an error if a replica may be unable to read the entry. An absent one never blocks a stop."""

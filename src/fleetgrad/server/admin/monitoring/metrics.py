@@ -62,6 +62,7 @@ class ReplicaMetrics(Collector):
     evaluated_return: float | None
     thermostat_return: float | None
     archive_bytes: int
+    backup_age_seconds: float
     disk_free_bytes: int
     disk_sync_seconds: float | None
 
@@ -85,6 +86,11 @@ class ReplicaMetrics(Collector):
             "archive_lag_entries", "Confirmed entries that the archive lacks.", self.archive_lag_entries
         )
         yield _create_gauge("archive_bytes", "Size of the archive on disk.", self.archive_bytes)
+        yield _create_gauge(
+            "backup_age_seconds",
+            "Time since a backup reported its success to this replica. Infinite if none has since its start.",
+            self.backup_age_seconds,
+        )
         yield _create_gauge("disk_free_bytes", "Free space in the data directory.", self.disk_free_bytes)
         yield _create_gauge("disk_sync_seconds", "Median time to sync a write.", self.disk_sync_seconds)
 

@@ -88,6 +88,10 @@ class Monitor:
         self._rollout: RolloutSummary | None = None
         self._events = EventHistory()
         self._events_lock = asyncio.Lock()
+        self._backup_time = -math.inf
+
+    def record_backup(self) -> None:
+        self._backup_time = time.monotonic()
 
     def list_public_routes(self, metrics_token: str) -> list[web.RouteDef]:
         """Labels are the operator's own data, so only a scrape with `metrics_token` gets them."""
@@ -214,6 +218,7 @@ class Monitor:
             archive_bytes=sum(
                 path.stat().st_size for path in archive_path.parent.glob(f"{archive_path.name}*")
             ),
+            backup_age_seconds=time.monotonic() - self._backup_time,
             disk_free_bytes=shutil.disk_usage(self._config.data_path).free,
             disk_sync_seconds=report.disk_sync_seconds if report else None,
         )
