@@ -10,7 +10,16 @@ compares with a moving mean, which follows a slow decline.
 [controller-8](controller-8-implausible-day-stays-in-fit.md) and [controller-10](controller-10-separate-heating-causes-fault.md). The Chicago houses were not run again.
 
 **Failed attempt.** One guess was that an undersized heat pump, which runs all day, is reported as stuck. A two-node house with 3 or 4 kW and a nameplate
-of 8 kW had no fault in 32 cold days, so nothing was changed for it. No fix of the missed faults was tried. Finding gradual harm needs regular trials of the
-fallback, which every healthy device would pay for.
+of 8 kW had no fault in 32 cold days, so nothing was changed for it.
 
-**Tests.** `test_sensor_offset_of_one_kelvin_is_reported` and `test_gradual_harm_starts_a_trial` in tests/known_issues/test_controller.py are expected to fail.
+**Gradual harm is fixed,** in `Actor` and in C. We had guessed that it needs regular trials. It needs only a limit that does not follow the decline: the highest value so far of the
+moving mean less three standard deviations. A mean below it starts a trial. With returns that fall from -1 to -10 in 100 to 1,500 episodes, and noise of 0.3, the old check never refused, and the new one does.
+
+Buildings gain little, because their seasons already start trials. In 100 held-out buildings of `year.toml` over 730 days, with the tuned schedule drifting to a constant action over a year:
+
+| | Gain kept without a drift | Harm left of a drift to 1 | To -0.6 |
+|---|---|---|---|
+| Before | 0.960 | 0.178 | 0.149 |
+| After | 0.957 | 0.164 | 0.149 |
+
+**Tests.** `test_gradual_harm_is_refused` in tests/agent/test_return_check.py. `test_sensor_offset_of_one_kelvin_is_reported` in tests/known_issues/test_controller.py is expected to fail.

@@ -11,6 +11,16 @@ reference. It can start a refusal: otherwise a lasting sensor fault would disabl
 
 **Test.** `test_partial_episodes_start_a_refusal_but_do_not_end_it` and `test_first_trial_with_partial_episodes_is_repeated` in tests/agent/test_return_check.py.
 
-**Cost.** A refusal lasts as long as such a sensor fault. The C check receives only returns, so it cannot distinguish four missing returns of the
-fallback from firmware that never measures them, and accepts the policy as before. So does `Actor` if those four episodes have no reward at all.
-That case is open: `test_first_trial_without_fallback_returns_is_repeated` in tests/known_issues/test_controller.py.
+**Cost.** A refusal lasts as long as such a sensor fault.
+
+## A first trial without any return of the fallback
+
+The first fix left this case open, in `Actor` and in C: the trial made the harmful returns the reference, so no second one followed.
+
+**Fix.** Any incomplete pair keeps the reference. If the fallback's return was the missing one, the next trial waits 32 episodes. An immediate repetition would run the fallback
+in 4 of 11 episodes on firmware that never measures it, and this takes 4 of 40.
+
+**Test.** `test_first_trial_without_fallback_returns_is_repeated` in tests/agent/test_return_check.py. tests/c_client/test_return_check.py compares the C check on 500 such episodes.
+
+**Cost.** Firmware that never measures the fallback keeps 0.934 of a good schedule's gain, not 0.960 (100 buildings of `year.toml`, 730 days, together with the rule of
+[recorded-21](recorded-21-fault-checks-err.md), which alone costs 0.003). `fg_return_check` has one more field.

@@ -96,3 +96,32 @@ def test_partial_episodes_start_a_refusal_but_do_not_end_it(episode_indexes, ste
 def test_first_trial_with_partial_episodes_is_repeated(name, first_index):
     decisions = run_two_step_episodes(**{name: {(index, 1) for index in range(first_index, 11, 2)}})
     assert decisions[:54] == ([1] * 3 + [0, 1] * 4) * 2 + [0] * 32
+
+
+@pytest.mark.parametrize("has_lucky_pair", [False, True])
+def test_first_trial_without_fallback_returns_is_repeated(has_lucky_pair):
+    actor, returns = Actor(BASIS, 0), create_returns(-10, -30, 83)
+    run_episodes(actor, create_returns(-10, -7, 20))
+    returns[:11, 0] = math.nan
+    if has_lucky_pair:
+        returns[3, 0] = -40
+    assert run_episodes(actor, returns) == [1] * 3 + [0, 1] * 4 + [1] * 32 + [0, 1] * 4 + [0] * 32
+
+
+def test_trial_without_fallback_returns_is_not_repeated_after_the_returns_recover():
+    actor = Actor(BASIS, 0)
+    run_episodes(actor, create_returns(math.nan, -7, 20))
+    assert run_episodes(actor, create_returns(math.nan, -30, 38)).count(0) == 4
+    assert all(run_episodes(actor, create_returns(math.nan, -7, 100)))
+
+
+@pytest.mark.parametrize("episode_count", [100, 365, 1500])
+def test_gradual_harm_is_refused(episode_count):
+    means = np.pad(np.linspace((-2, -1), (-2, -10), episode_count), ((0, 32), (0, 0)), "edge")
+    returns = np.random.default_rng(0).normal(means, 0.3)
+    decisions = run_episodes(Actor(BASIS, 0), returns)
+    assert "0" * 32 in "".join(map(str, decisions))
+
+
+def test_stationary_returns_start_no_trial():
+    assert all(run_episodes(Actor(BASIS, 0), np.random.default_rng(0).normal((-2, -1), 1, (2000, 2))))

@@ -10,7 +10,8 @@ from tests.agent.test_return_check import run_episodes
 def test_decisions_are_those_of_the_python_agent(sanitized_directory):
     rng = np.random.default_rng(0)
     returns = rng.normal(size=(3000, 2)) + rng.normal(0, 10, (100, 2)).repeat(30, axis=0)
-    returns[::97] = np.nan
+    returns = np.vstack([returns, rng.normal(np.linspace((0, 30), (0, -30), 1500))])  # gradual harm
+    returns[::97] = returns[1000:1500, 0] = np.nan
     text = " ".join(map(repr, returns.ravel().tolist()))
     output = subprocess.check_output([sanitized_directory / "replay_returns"], input=text, text=True)
     expected = run_episodes(Actor(BASIS, 0), returns)

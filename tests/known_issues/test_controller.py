@@ -5,7 +5,6 @@ import datetime
 import numpy as np
 import pytest
 
-from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
@@ -25,15 +24,6 @@ def test_sensor_offset_of_one_kelvin_is_reported(tmp_path):
     site.building.read_sensors = read_offset_sensors
     site.run_days(None, 3)
     assert site.controller.fault
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded-21: gradual harm starts no trial")
-def test_gradual_harm_starts_a_trial():
-    check, rng, permissions = ReturnCheck(), np.random.default_rng(0), []
-    for mean_return in np.linspace(-1, -10, 365):
-        check.record_episode(rng.normal(mean_return, 0.3))
-        permissions.append(check.allows_policy)
-    assert not all(permissions)
 
 
 @pytest.mark.xfail(
@@ -67,16 +57,3 @@ def test_plan_of_the_wrong_length_is_always_reported(tmp_path, date, hour_count,
     controller = create_controller(tmp_path)
     run_day(controller, None, create_plan(hour_count=hour_count)._replace(date=date), hours)
     assert controller.fault == DeviceFault.INVALID_PLAN
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="variant-1: a first trial without fallback returns is final"
-)
-def test_first_trial_without_fallback_returns_is_repeated():
-    check, permissions = ReturnCheck(), []
-    for index in range(200):
-        policy_return = -7 if index < 20 else -30
-        fallback_return = np.nan if index < 31 else -10
-        permissions.append(check.allows_policy)
-        check.record_episode(policy_return if check.allows_policy else fallback_return)
-    assert not all(permissions[31:])

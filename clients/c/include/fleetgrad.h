@@ -273,8 +273,8 @@ uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 /* Check of the measured returns, as docs/controller.md describes. Start with a zeroed structure. */
 
 typedef struct {
-    uint32_t episode_count, remaining_count;
-    double mean, variance, cumulative_drop, policy_advantage, fallback_return;
+    uint32_t episode_count, remaining_count, delay_count;
+    double mean, variance, cumulative_drop, policy_advantage, fallback_return, min_mean;
     bool keeps_reference;
 } fg_return_check;
 

@@ -17,10 +17,13 @@ bool fg_allows_policy(const fg_return_check *check) {
 
 void fg_record_reference(fg_return_check *check, double episode_return) {
     if (!isfinite(episode_return)) return;
-    if (check->episode_count < AVERAGED_EPISODE_COUNT) check->episode_count++;
+    bool has_limit = check->episode_count == AVERAGED_EPISODE_COUNT;
+    if (!has_limit) check->episode_count++;
     double weight = 1.0 / check->episode_count, error = episode_return - check->mean;
     check->mean += weight * error;
     check->variance = (1 - weight) * (check->variance + weight * error * error);
+    double limit = check->mean - DRIFT_ALLOWANCE * sqrt(check->variance);
+    if (!has_limit || limit > check->min_mean) check->min_mean = limit;
 }
 
 void fg_record_episode(fg_return_check *check, double episode_return) {
@@ -28,13 +31,17 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
         double advantage = episode_return - check->fallback_return;
         if (!fg_allows_policy(check)) check->fallback_return = episode_return;
         else if (isfinite(advantage)) check->policy_advantage += advantage;
-        else if (!isfinite(episode_return)) check->keeps_reference = true;
+        else {
+            check->keeps_reference = true;
+            /* Firmware may never measure the fallback's returns, so the next trial waits. */
+            if (isfinite(episode_return)) check->delay_count = REFUSAL_EPISODE_COUNT;
+        }
         /* Without a complete pair of returns, the refusal stays. */
         if (--check->remaining_count == TRIAL_EPISODE_COUNT) check->policy_advantage = -DBL_MIN;
         if (check->remaining_count > 0) return;
         if (check->policy_advantage < 0) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
         check->policy_advantage = 0;
-        if (check->remaining_count || !check->keeps_reference) check->episode_count = 0;
+        if (check->remaining_count || !check->keeps_reference) check->episode_count = check->delay_count = 0;
         check->keeps_reference = false;
         return;
     }
@@ -42,11 +49,16 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
         double drop = (check->mean - episode_return) / (sqrt(check->variance) + 1e-12);
         check->cumulative_drop = check->cumulative_drop + (drop < MAX_DROP ? drop : MAX_DROP) - DRIFT_ALLOWANCE;
     }
-    if (check->cumulative_drop > TRIAL_THRESHOLD) {
-        check->cumulative_drop = 0;
-        check->remaining_count = TRIAL_EPISODE_COUNT;
-    } else if (check->cumulative_drop <= 0) {
+    if (check->cumulative_drop <= 0) {
         check->cumulative_drop = 0;
         fg_record_reference(check, episode_return);
+    }
+    if (check->delay_count > 0) check->delay_count--;
+    bool has_declined = check->episode_count == AVERAGED_EPISODE_COUNT && check->mean < check->min_mean;
+    if (check->delay_count > 0) {
+        if (check->cumulative_drop > TRIAL_THRESHOLD) check->cumulative_drop = TRIAL_THRESHOLD;
+    } else if (check->cumulative_drop > TRIAL_THRESHOLD || has_declined) {
+        check->cumulative_drop = 0;
+        check->remaining_count = TRIAL_EPISODE_COUNT;
     }
 }

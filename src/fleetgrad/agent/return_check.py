@@ -24,8 +24,12 @@ class ReturnCheck:
         self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
         self._fallback_return = 0.0
         self._keeps_reference = False
-        """True if a policy return is missing or an episode partial. A lasting drop then repeats the trial."""
-        self._is_refused = False
+        """True if a return is missing or an episode partial. A lasting drop then repeats the trial."""
+        self._delay_count = 0
+        """The episodes until a trial may start. Firmware may never measure the fallback's returns."""
+        self._min_mean = -math.inf
+        """The highest lower limit of the reference so far. The mean crosses it in a gradual decline."""
+        self._is_refused = self._is_fallback_partial = False
 
     @property
     def allows_policy(self) -> bool:
@@ -43,11 +47,13 @@ class ReturnCheck:
             if is_partial and self._is_refused:
                 episode_return = math.nan
             if not self.allows_policy:
-                self._fallback_return = episode_return
+                self._fallback_return, self._is_fallback_partial = episode_return, is_partial
             elif math.isfinite(advantage := episode_return - self._fallback_return):
                 self._policy_advantage += advantage
-            elif not math.isfinite(episode_return):
+            else:
                 self._keeps_reference = True
+                if math.isfinite(episode_return) and not self._is_fallback_partial:
+                    self._delay_count = _REFUSAL_EPISODE_COUNT
             self._remaining_count -= 1
             if self._remaining_count == _TRIAL_EPISODE_COUNT:
                 self._policy_advantage = -sys.float_info.min  # without a complete pair, the refusal stays
@@ -56,21 +62,28 @@ class ReturnCheck:
                 if self._is_refused:
                     self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
                 if self._remaining_count or not self._keeps_reference:
-                    self._episode_count = 0
+                    self._episode_count = self._delay_count = 0
                 self._policy_advantage, self._keeps_reference = 0.0, False
             return
         if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
             drop = (self._mean - episode_return) / (math.sqrt(self._variance) + 1e-12)
             self._cumulative_drop = max(self._cumulative_drop + min(drop, _MAX_DROP) - _DRIFT_ALLOWANCE, 0.0)
-        if self._cumulative_drop > _TRIAL_THRESHOLD:
-            self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
-        elif self._cumulative_drop == 0:
+        if self._cumulative_drop == 0:
             self.record_reference(episode_return)
+        self._delay_count = max(self._delay_count - 1, 0)
+        has_declined = self._episode_count == _AVERAGED_EPISODE_COUNT and self._mean < self._min_mean
+        if self._delay_count:
+            self._cumulative_drop = min(self._cumulative_drop, _TRIAL_THRESHOLD)
+        elif self._cumulative_drop > _TRIAL_THRESHOLD or has_declined:
+            self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
 
     def record_reference(self, episode_return: float) -> None:
         """Call it after each episode in which the device had no policy or no permission to act."""
         if math.isfinite(episode_return):
+            has_limit = self._episode_count == _AVERAGED_EPISODE_COUNT
             self._episode_count = min(self._episode_count + 1, _AVERAGED_EPISODE_COUNT)
             weight, error = 1 / self._episode_count, episode_return - self._mean
             self._mean += weight * error
             self._variance = (1 - weight) * (self._variance + weight * error * error)
+            limit = self._mean - _DRIFT_ALLOWANCE * math.sqrt(self._variance)
+            self._min_mean = max(self._min_mean, limit) if has_limit else limit
