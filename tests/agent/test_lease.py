@@ -1,10 +1,13 @@
 """Permission to act expires, and nothing but the operator gives it back to a stopped device."""
 
 import errno
+import shutil
+import time
 
 import pytest
 
 from fleetgrad import __version__
+from fleetgrad.agent.store import FileStore
 from fleetgrad.coordinator import gateway
 from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollback import create_rollback
@@ -59,12 +62,100 @@ def count_offline_acting_hours(device, restart_hours, has_clock):
     return len(acting_hours)
 
 
-@pytest.mark.parametrize(("restart_hours", "expected_hours"), [(None, 95), (1, 48), (7, 84)])
-@pytest.mark.parametrize("has_clock", [True, False])
+@pytest.mark.parametrize(
+    ("restart_hours", "expected_hours", "has_clock"),
+    [(None, 95, True), (None, 95, False), (1, 48, False), (7, 84, False)],
+)
 def test_offline_device_acts_until_its_lease_expires(device, restart_hours, expected_hours, has_clock):
-    """Each restart costs an hour of the 96."""
+    """Without a clock, each restart costs an hour of the 96."""
     hour_count = count_offline_acting_hours(device, restart_hours, has_clock)
     assert hour_count == pytest.approx(expected_hours, abs=0 if has_clock else 3)
+
+
+@pytest.mark.parametrize("restart_hours", [1, 7])
+def test_restarts_do_not_shorten_the_lease_of_a_device_with_a_clock(device, restart_hours):
+    assert 94 <= count_offline_acting_hours(device, restart_hours, has_clock=True) < 96
+
+
+@pytest.mark.parametrize("uptime_seconds", [29, 59, 1700, 5000])
+def test_clock_that_resumes_from_the_last_save_adds_no_acting_time(uptime_seconds):
+    world, lease_seconds, offset = World(SMALL_SPEC), 4 * HOUR, 0
+    device = Controller(world, get_unix_time=lambda: world.now + offset, lease_seconds=lease_seconds)
+    world.run_until(lambda: may_act(device), 60)
+    restart_offline(device)
+    expiry_time = world.now + lease_seconds - HOUR  # the first restart costs an hour
+    while may_act(device):
+        assert world.now < expiry_time
+        world.run_for(uptime_seconds)
+        offset = device.store.read("session")["lease"]["unix_time"] + 1 - world.now
+        restart_offline(device)
+    assert world.now > expiry_time - HOUR
+
+
+@pytest.mark.parametrize("copied_names", [None, ["lease"], ["lease", "session"], ["*"]], ids=str)
+def test_old_copy_of_the_state_does_not_undo_a_stop(tmp_path, copied_names):
+    world, state_directory = World(SMALL_SPEC), tmp_path / "state"
+    device = Controller(world, store=FileStore(state_directory), get_unix_time=lambda: world.now)
+    world.run_until(lambda: may_act(device), 60)
+    backup_directory = shutil.copytree(state_directory, tmp_path / "backup")
+    for _ in range(2):
+        restart_offline(device)
+        assert may_act(device)
+    world.dead_replicas = set()
+    world.commit_entry(create_rollout(0.0))
+    world.run_until(lambda: not may_act(device), HOUR)
+    time.sleep(0.02)  # exceeds the resolution of the kernel's file timestamps
+    if copied_names is None:
+        device.store = FileStore(shutil.copytree(backup_directory, tmp_path / "restored"))
+    for name in copied_names or ():
+        for path in backup_directory.glob(name):
+            shutil.copy2(path, state_directory)
+    for _ in range(2):
+        restart_offline(device)
+        assert device.agent.policy and not may_act(device)
+    world.dead_replicas = set()
+    world.commit_entry(create_rollout(1.0))
+    world.run_until(lambda: may_act(device), HOUR)
+    restart_offline(device)
+    assert may_act(device)
+
+
+def test_lease_of_release_0_6_0_outlasts_the_upgrade(tmp_path):
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FileStore(tmp_path), get_unix_time=lambda: world.now)
+    world.run_until(lambda: may_act(device), 60)
+    session = device.store.read("session")
+    session["lease"] = {name: session["lease"][name] for name in ("remaining_seconds", "unix_time")}
+    device.store.write("session", session)
+    restart_offline(device)
+    assert may_act(device)
+
+
+@pytest.mark.parametrize(
+    ("byte_budget", "uptime_seconds"), [(30_000, 600), (300_000, 300), (300_000, 1500), (100_000, 900)]
+)
+@pytest.mark.parametrize("has_saved_state", [False, True])
+def test_budget_holds_through_restarts_on_a_full_disk(byte_budget, uptime_seconds, has_saved_state):
+    world = World()
+    device = Controller(world, store=FailingStore(), byte_budget=byte_budget)
+    if has_saved_state:
+        world.run_until(lambda: may_act(device), 60)
+    world.change_blocks(100)
+    device.store.error_number = errno.ENOSPC
+    while world.now < HOUR:
+        device.start_agent()
+        world.run_for(uptime_seconds)
+    assert byte_budget / 4 < device.compute_max_hourly_bytes() <= byte_budget
+
+
+@pytest.mark.parametrize("byte_budget", [10_000, 300_000])
+def test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget):
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FailingStore(), byte_budget=byte_budget)
+    device.store.error_number = errno.EROFS
+    world.run_until(lambda: may_act(device), 60)
+    world.commit_entry(create_rollout(0.0))
+    world.run_until(lambda: not may_act(device), HOUR)
 
 
 def test_lease_expires_without_a_poll(device):

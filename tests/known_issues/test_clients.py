@@ -22,13 +22,13 @@ def test_stop_outlasts_a_disk_that_recovers_only_at_the_restart():
     assert not may_act(device)
 
 
-@pytest.mark.xfail(strict=True, reason="recorded-18: a restart on a full disk loses the byte counts")
-def test_budget_holds_through_restarts_on_a_full_disk():
+@pytest.mark.xfail(strict=True, reason="recorded-18: each start on a full disk gets the budget of 3 minutes")
+def test_budget_holds_through_a_restart_every_minute_on_a_full_disk():
     world = World()
     world.change_blocks(40)
     device = Controller(world, store=FailingStore(), byte_budget=30_000)
     device.store.error_number = errno.ENOSPC
-    for _ in range(6):
-        world.run_for(600)
+    for _ in range(60):
+        world.run_for(60)
         device.start_agent()
     assert device.compute_max_hourly_bytes() <= 30_000

@@ -3,13 +3,12 @@
 import numpy as np
 import pytest
 
-from tests.agent import test_home_controller, test_lease
+from tests.agent import test_home_controller
 from tests.envs import test_buildings
 from tests.estimation import test_pathwise
 from tests.learning import test_defence, test_learner, test_linearization, test_trusted_steps
 
 pytestmark = pytest.mark.slow
-device = test_lease.device
 SEEDS = range(8)
 
 
@@ -76,9 +75,3 @@ def test_precooling_beats_the_thermostat_at_the_default_peak_charge():
 @expect_failure("weakened-1: the cosine is above -0.95 at the default peak_charge")
 def test_score_function_matches_the_pathwise_gradient_at_the_default_peak_charge():
     test_pathwise.assert_negated_score_function_opposes_pathwise_gradient(test_pathwise.TASK)
-
-
-@expect_failure("weakened-3: a restart costs an hour of the lease even with a correct clock")
-@pytest.mark.parametrize("restart_hours", [1, 7])
-def test_restarts_do_not_shorten_the_lease_of_a_device_with_a_clock(device, restart_hours):
-    assert 94 <= test_lease.count_offline_acting_hours(device, restart_hours, has_clock=True) < 96

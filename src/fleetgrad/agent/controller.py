@@ -79,7 +79,7 @@ class Agent:
         self._planner = planner = SlotPlanner(channel.link, compute_seconds, rng)
         self._sync = sync = PolicySync(identity.spec, identity.server_public_key)
         self._outbox = outbox = Outbox()
-        self._sender = sender = Sender(identity, channel, sync, outbox, self._listener, byte_budget)
+        self._sender = sender = Sender(identity, channel, sync, outbox, self._listener, byte_budget, now)
         if byte_budget < (min_byte_budget := max(_MIN_BYTE_BUDGET, sender.min_byte_budget)):
             raise InputError(f"byte_budget={byte_budget} is below the minimum of {min_byte_budget}")
         chain = UpdateChain(sync)
@@ -126,7 +126,7 @@ class Agent:
         send_time = min(send_time, self._submitter.next_repeat_time)
         lease_time = self._expiry_time if self._sync.may_act else math.inf
         if self._persistence is not None:
-            lease_time = min(lease_time, self._persistence.retry_time)
+            lease_time = min(lease_time, self._persistence.retry_time, self._persistence.next_save_time)
         return min(send_time, lease_time, self._submitter.next_gradient_time, self._channel.next_timeout_time)
 
     def get_metered_bytes(self, now: float) -> int:
@@ -156,6 +156,10 @@ class Agent:
         if self._outbox.unreported_submissions and not self._has_pending_outcomes():
             self._outbox.unreported_submissions.clear()
             self._save_session(now)
+        if self._persistence is not None:
+            if now >= self._persistence.next_save_time:
+                self._save_session(now)
+            self._sender.has_unsaved_meter = self._persistence.has_only_failed_saves
         if not is_online:
             if now >= self._save_time + MAX_UNSAVED_SECONDS / 2:
                 self._save_session(now)

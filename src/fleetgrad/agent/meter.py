@@ -18,6 +18,8 @@ class ByteMeter:
 
     def __init__(self) -> None:
         self.reserved_bytes = 0
+        self.process_bytes = 0
+        """The bytes that this process has recorded."""
         self._buckets: dict[float, int] = {}
         """Bytes by the end time of their bucket."""
         self._releases: list[tuple[float, int]] = []
@@ -30,6 +32,7 @@ class ByteMeter:
         heapq.heappush(self._releases, (time, byte_count))
 
     def record_bytes(self, byte_count: int, time: float) -> None:
+        self.process_bytes += byte_count
         end_time = math.ceil(time / _BUCKET_SECONDS) * _BUCKET_SECONDS
         self._buckets[end_time] = self._buckets.get(end_time, 0) + byte_count
 
@@ -68,5 +71,6 @@ class ByteMeter:
         for age, byte_count in document["ages"]:  # rounding up to a bucket again would reduce the age
             self._buckets[now - age] = self._buckets.get(now - age, 0) + byte_count
         self.record_bytes(document["reserved_bytes"], last_reply_time)
+        self.process_bytes = 0
         self._restored_reservations = [(now - age, count) for age, count in document.get("restored_ages", [])]
         self._restored_reservations.append((last_reply_time, document["reserved_bytes"]))

@@ -19,7 +19,7 @@ from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
-from fleetgrad.agent.store import Document, StateStore
+from fleetgrad.agent.store import Document, FileStore, StateStore
 from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings
@@ -28,6 +28,9 @@ _MAX_BLOCKS_SINCE_CHECKPOINT = 12
 _DELETION_RETRY_SECONDS = 5.0
 MAX_UNSAVED_SECONDS = 3600.0
 """An agent saves its session at least this often."""
+_MIN_SAVE_INTERVAL_SECONDS, _SAVE_INTERVAL_UPTIME_SHARE = 30.0, 1 / 128
+"""While a restored lease is not renewed, more frequent saves limit what a further restart costs."""
+_MAX_SAVE_DELAY_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -66,6 +69,12 @@ class Persistence:
         self._saved_lease_state: tuple[bool, bool] | None = (False, False)
         """(is_valid, is_revoked), or None after a failed write."""
         self._restored_expiry_time = -math.inf
+        self._is_lease_pending = False
+        self._start_time = self._restored_unix_time = math.inf
+        self.has_only_failed_saves = self._has_saved_session = False
+        """The first is True if this process has tried to save its session, and never succeeded."""
+        self.next_save_time = math.inf
+        """When to call `save_session` again, because the saved `max_unsaved_seconds` end."""
         self.retry_time = math.inf
         """When to call `save_lease` again, because the store refused to delete the lease."""
 
@@ -90,9 +99,17 @@ class Persistence:
     def _restore_lease_time(self, document: Document, now: float) -> None:
         """A restart costs at least the time that was not saved, so no wall clock adds running time."""
         elapsed_seconds = self._get_unix_time() - document["unix_time"]
-        if elapsed_seconds >= 0:
-            used_seconds = max(elapsed_seconds, MAX_UNSAVED_SECONDS)
+        change_time = self._read_marker_change_time()
+        if document.get("marker_change_time", change_time) != change_time:  # release 0.6.0 did not write it
+            logger.warning("the saved lease may be an old copy, so the device acts only after its next fetch")
+        elif elapsed_seconds >= 0:
+            used_seconds = max(elapsed_seconds, document.get("max_unsaved_seconds", MAX_UNSAVED_SECONDS))
             self._restored_expiry_time = now + document["remaining_seconds"] - used_seconds
+            self._start_time, self._restored_unix_time = now, document["unix_time"]
+            self._is_lease_pending = True
+
+    def _read_marker_change_time(self) -> int | None:
+        return self._store.read_change_time("lease") if isinstance(self._store, FileStore) else None
 
     def mark_policy_outdated(self) -> None:
         """Make `save_lease` delete the saved lease until `save_policies` has succeeded."""
@@ -130,19 +147,28 @@ class Persistence:
 
     def save_session(self, now: float) -> None:
         """The first save activates a restored lease: a store that fails may also have missed a stop."""
-        expiry_time, self._restored_expiry_time = (
-            max(self._lease.expiry_time, self._restored_expiry_time),
-            -math.inf,
-        )
+        expiry_time, unix_time, interval_seconds = self._lease.expiry_time, self._get_unix_time(), math.inf
+        if self._is_lease_pending:
+            expiry_time, self._is_lease_pending = max(expiry_time, self._restored_expiry_time), False
+        if now < expiry_time == self._restored_expiry_time and unix_time > self._restored_unix_time:
+            uptime_seconds = now - self._start_time
+            interval_seconds = max(_SAVE_INTERVAL_UPTIME_SHARE * uptime_seconds, _MIN_SAVE_INTERVAL_SECONDS)
+        self.next_save_time = now + interval_seconds
         document = {
             "owner": self._owner,
             "channel": self._channel.to_document(now),
             "outbox": self._outbox.to_document(),
             "head": self._chain.to_document(now),
-            "lease": {"remaining_seconds": max(expiry_time - now, 0), "unix_time": self._get_unix_time()},
+            "lease": {
+                "remaining_seconds": max(expiry_time - now, 0),
+                "unix_time": unix_time,
+                "max_unsaved_seconds": min(interval_seconds + _MAX_SAVE_DELAY_SECONDS, MAX_UNSAVED_SECONDS),
+                "marker_change_time": self._read_marker_change_time(),
+            },
         }
         if self._write_document("session", document):
-            self._lease.expiry_time = expiry_time
+            self._lease.expiry_time, self._has_saved_session = expiry_time, True
+        self.has_only_failed_saves = not self._has_saved_session
 
     def save_policies(self, now: float) -> None:
         """Save a changed version, and a download after every `MAX_PARTS_PER_REQUEST` parts."""

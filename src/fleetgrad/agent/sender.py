@@ -41,6 +41,8 @@ _PIPELINED_RESERVABLE_SHARE = 0.1
 """The same on a slow link, whose many fetches in flight would otherwise leave no budget for hedges."""
 _MAX_OVERDUE_SHARE = 0.25
 """Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
+_MIN_CREDITED_UPTIME_SECONDS = 180.0
+"""Its share of the default budget lets a process that cannot save fetch at once, and from each replica."""
 _MIN_PART_COUNT = 2
 """An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
@@ -54,10 +56,13 @@ class Sender:
         outbox: Outbox,
         listener: AgentListener,
         byte_budget: int,
+        now: float,
     ) -> None:
         self.transmissions: list[Transmission] = []
         self.is_over_budget = False
         """Whether the last request, other than a hedge, was held back."""
+        self.has_unsaved_meter = False
+        """True while no save has succeeded, so that the byte counts of earlier processes may be lost too."""
         self.fault = DeviceFault.NONE
         self.activity = DeviceActivity.UNKNOWN
         self._identity = identity
@@ -66,6 +71,7 @@ class Sender:
         self._outbox = outbox
         self._listener = listener
         self._byte_budget = byte_budget
+        self._start_time = now
         self._submission_bytes = 0
         """Of the requests without a fetch since the last reply to one, and of their replies."""
 
@@ -77,16 +83,27 @@ class Sender:
     def min_byte_budget(self) -> int:
         return math.ceil(self._channel.get_max_fetch_bytes(1) / _FETCH_SHARE)
 
+    def _compute_budget(self, now: float) -> float:
+        """With `has_unsaved_meter`, a process gets only its uptime's share of the hour's budget."""
+        if not self.has_unsaved_meter or (uptime_seconds := now - self._start_time) >= HOUR_SECONDS:
+            return self._byte_budget
+        meter = self._channel.meter
+        restored_bytes = meter.get_committed_bytes(now) - meter.reserved_bytes - meter.process_bytes
+        share = max(uptime_seconds, _MIN_CREDITED_UPTIME_SECONDS) / HOUR_SECONDS
+        process_budget = max(share * self._byte_budget, self.min_byte_budget)
+        return min(restored_bytes / _FETCH_SHARE + process_budget, self._byte_budget)
+
     def count_affordable_padded_fetches(self, now: float) -> int:
-        spare_bytes = _PACING_SHARE * self._byte_budget - self._channel.meter.get_committed_bytes(now)
+        spare_bytes = _PACING_SHARE * self._compute_budget(now) - self._channel.meter.get_committed_bytes(now)
         return int(spare_bytes / self._channel.padded_exchange_bytes)
 
     def choose_part_count(self, now: float) -> int:
         """Return how many parts one fetch may ask for."""
         if self._channel.pads_fetches:
             return 1
-        spare_bytes = self._byte_budget - self._channel.meter.get_committed_bytes(now)
-        if spare_bytes < (1 - _FETCH_SHARE) * self._byte_budget + self._channel.get_max_fetch_bytes(2):
+        byte_budget = self._compute_budget(now)
+        spare_bytes = byte_budget - self._channel.meter.get_committed_bytes(now)
+        if spare_bytes < (1 - _FETCH_SHARE) * byte_budget + self._channel.get_max_fetch_bytes(2):
             return 1
         spare_part_count = spare_bytes / self._channel.max_part_bytes
         is_lossy = self._channel.sum_overdue_bytes(now) > _MAX_OVERDUE_SHARE * self._byte_budget
@@ -172,7 +189,7 @@ class Sender:
             is_off = self.activity == DeviceActivity.UNKNOWN and not self._sync.may_act
             request.report = DeviceReport(DeviceActivity.OFF if is_off else self.activity, RELEASE)
         request.recovers_sequence = self._outbox.needs_recovery
-        byte_limit, submission_bytes = budget_share * self._byte_budget, 0
+        byte_limit, submission_bytes = budget_share * self._compute_budget(now), 0
         if request.fetch is None:
             submission_bytes = self._channel.max_submission_exchange_bytes
             if self._displaces_fetch(submission_bytes):

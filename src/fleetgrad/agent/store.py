@@ -75,6 +75,13 @@ class FileStore:
         data = json.dumps([STATE_FORMAT_VERSION, document], separators=(",", ":")).encode()
         write_private_file(self._directory / name, _compute_checksum(data) + data)
 
+    def read_change_time(self, name: str) -> int | None:
+        """Return the file's `st_ctime_ns`, which no copy preserves, or None if it is unavailable."""
+        try:
+            return (self._directory / name).stat().st_ctime_ns
+        except OSError:
+            return None
+
     def read(self, name: str) -> Document | None:
         path = self._directory / name
         try:
