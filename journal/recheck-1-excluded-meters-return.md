@@ -5,9 +5,12 @@ Release 0.6.0 reported `lower`.
 
 **Cause.** The fix of savings-1 takes a small exclusion, or one with more acting devices than its share, for attrition.
 
-**Fix.** Open, and not tried yet. That fix stays, because its bug gave a confident wrong verdict, and this interval covers the truth. A
-batch in which no device acted, or one that a label from the enrolment selected, could count as an exclusion.
+**Fix.** A departed meter is needed only to balance similar meters that remain in the other arm. One that is over twice as large as every
+remaining meter has none, so it is omitted, whatever its arm and however it left. The size comes from before the rollout if the file has
+such readings. The factor of 2 keeps homes whose harm outlasts their departure.
 
-**Test.** tests/known_issues/test_savings.py, as an expected failure
+With 4 hospitals, 296 homes and no earlier readings, 0 of 100 pilots were `lower` before the fix and 65 after it. One interval missed the truth.
 
-**Cost.** None yet.
+**Test.** `test_large_meters_that_left_before_a_pilot_do_not_widen_its_interval` in `tests/reports/test_departures.py`.
+
+**Cost.** One more pass over the readings if a device has left. A large meter that leaves after the period's start still stays in its group.

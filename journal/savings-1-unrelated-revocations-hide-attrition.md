@@ -5,14 +5,34 @@ reading, a policy without effect was reported as -2.01 kWh, `lower`, with no war
 
 **Cause.** Earlier departures stayed in their groups only if a test of their arms rejected chance, and 8 of 11 does not.
 
-**Fix.** A departed device whose meter is in the file stays in its group, unless its own command is an evident exclusion, as docs/savings.md
-defines it. Keeping every such device was rejected: large meters that are excluded before a pilot, as the manual advises, would return to
-its groups.
+**First fix.** A departed device stayed in its group unless the arms of its own command looked like chance. One command that removed harmed
+homes with as many control homes still passed, and small exclusions failed ([recheck-1](recheck-1-excluded-meters-return.md)). No count of
+arms can show that a selection was independent of them.
 
-**Still open.** One command that removes harmed homes together with about as many control homes counts as an exclusion.
-`tests/known_issues/test_savings.py` shows it.
+**Fix.** The interval no longer depends on such a count. It covers the comparison of all devices in the arms that they would have, divided by
+that comparison's compliance. Only a selection that no arm can have influenced is exempt: one made before the first arm took effect, one made
+in bulk by labels from that time, and a limit on the meters' size. The count only decides which devices the point estimate uses. A lowered
+share had the same bias, and gets the same treatment.
 
-**Test.** `test_unrelated_revocations_do_not_hide_harmed_homes` in `tests/reports/test_pilots.py`, which failed before the fix.
+Reliable intervals that missed a true effect of 0, of 100 pilots each (`python -m tests.reports.departure_pilots 1000 100`; the design was
+tried on seeds 0 to 39):
 
-**Cost.** Ordinary churn, and a small exclusion with more acting devices than its share, now dilute the difference, and can make it
-`unreliable`.
+| The command | 16 large homes, before | After | 80 large homes, before | After |
+|---|---|---|---|---|
+| Revocation | 94 | 3 (60 are `unreliable`) | 100 | 0 (all are `unreliable`) |
+| Share of 0 | 94 | 3 | 100 | 3 |
+| Share of 0.01 | 84 | 3 | 48 | 2 |
+
+None of the 14 other kinds of pilot missed more than 3.
+
+**Rejected without a trial.**
+- Keeping every device in the groups: a large excluded label would make every later report `unreliable`.
+- Omitting each batch in which no device acted: of vacant homes that leave one by one, only the acting ones would stay.
+- Testing the departed meters' readings for balance: a bias of up to two standard errors would pass.
+
+**Test.** `tests/reports/test_departures.py`.
+
+**Cost.** The estimates are computed twice after such an exclusion, and its interval is wider. A revocation of over 5% of the file's acting
+devices makes later reports `unreliable`, also if its arms are balanced, unless the share has more than doubled since.
+
+**Limit.** Without the departed meters' readings, only their count can be tested. Harm that ended before the file's first reading is not in it.

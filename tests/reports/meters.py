@@ -26,6 +26,8 @@ class Change(NamedTuple):
     unix_time: float
     may_act: bool
     fraction: float
+    is_relabelled: bool = False
+    is_revoked: bool = False
 
 
 class Fleet:

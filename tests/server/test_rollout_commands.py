@@ -36,7 +36,7 @@ def test_commands_replies_and_history_agree_on_each_arm(tmp_path):
         admin.revoke_devices(["device-1"])
         arms = read_device_arms(admin)
     assert acting_names == {name for name in arms if arms[name].changes[-1].may_act}
-    assert [change[2:] for change in arms["device-0"].changes] == [(0.05, ""), (0.5, ""), (1.0, "site=a")]
+    assert [change[2:4] for change in arms["device-0"].changes] == [(0.05, ""), (0.5, ""), (1.0, "site=a")]
     assert [name for name in arms if arms[name].revocation_unix_time] == ["device-1"]
 
 

@@ -1,6 +1,6 @@
 """Choosing the period and the devices of a comparison from each device's arm over time."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, time, timedelta, tzinfo
 
@@ -10,9 +10,11 @@ from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.departures import (
+    AssignedArms,
     assign_departed_devices,
     compute_departed_share,
     find_reassigned_devices,
+    find_stop_time,
 )
 from fleetgrad.reports.rollout.history import (
     SETTLING_SECONDS,
@@ -40,8 +42,22 @@ class Experiment:
     fractions: FloatArray
     departed_shares: FloatArray
     """The share of the period in which each meter's device was not in its assigned arm."""
+    stop_times: FloatArray
+    """From this time on, the device's share is below that in `fractions`. Infinity if it is not."""
     absent_arms: Sequence[ArmAssignment] = ()
     """Of the devices that have an assigned arm, but are not among the meters."""
+    reference: "Experiment | None" = None
+    """The same period without the exclusions that an arm can have influenced, if there are any."""
+
+    def select_meters(self, is_selected: BoolArray) -> "Experiment":
+        return replace(
+            self,
+            meter_indexes=self.meter_indexes[is_selected],
+            is_acting=self.is_acting[is_selected],
+            fractions=self.fractions[is_selected],
+            departed_shares=self.departed_shares[is_selected],
+            stop_times=self.stop_times[is_selected],
+        )
 
     def trim_to_days(self, time_zone: tzinfo) -> "Experiment":
         """Keep the whole local days, if there are any. A part of a day has only one side of a load shift."""
@@ -63,18 +79,40 @@ def _choose_start(history: ArmHistory, names: list[str], earliest_start: float, 
     return float(starts[np.argmax((1 + np.arange(len(starts))) * (end - starts))]) if len(starts) else None
 
 
-def _assign_arms(history: ArmHistory, names: list[str], start: float, end: float) -> dict[str, ArmAssignment]:
+def _assign_arms(history: ArmHistory, names: list[str], start: float, end: float) -> AssignedArms:
     """Return the groups at `start`. No later change that depends on a device's arm affects them."""
-    earlier_history = {name: list_changes(changes, start) for name, changes in history.items()}
     arms = {
-        name: changes[-1]
-        for name, changes in earlier_history.items()
-        if changes and is_random(changes[-1]) and changes[-1].unix_time + SETTLING_SECONDS <= start
+        name: arm
+        for name, changes in history.items()
+        for arm in list_changes(changes, start)[-1:]
+        if is_random(arm) and arm.unix_time + SETTLING_SECONDS <= start
     }
-    arms |= assign_departed_devices(earlier_history, arms, names)
+    earlier_history = {name: [c for c in changes if c.unix_time < start] for name, changes in history.items()}
+    departed_arms, reference_arms = assign_departed_devices(earlier_history, arms, names)
+    arms |= departed_arms
     # A command of the last day may follow the end of the period's whole days.
-    reassigned_names = find_reassigned_devices(history, start, end - DAY_SECONDS)
-    return {name: arm for name, arm in arms.items() if name not in reassigned_names}
+    for name in find_reassigned_devices(history, start, end - DAY_SECONDS) & arms.keys():
+        reference_arms.setdefault(name, arms.pop(name))
+    return AssignedArms(arms, reference_arms)
+
+
+def _create_experiment(
+    history: ArmHistory, names: list[str], arms: Mapping[str, ArmAssignment], start: float, end: float
+) -> Experiment:
+    absent_arms = dict(arms)
+    selected = {index: absent_arms.pop(name) for index, name in enumerate(names) if name in arms}
+    devices = [(history[names[index]], arm) for index, arm in selected.items()]
+    return Experiment(
+        start,
+        end,
+        min(change.unix_time for changes, _ in devices for change in changes if is_random(change)),
+        np.array(list(selected)),
+        np.array([arm.may_act for arm in selected.values()]),
+        np.array([arm.fraction for arm in selected.values()]),
+        np.array([compute_departed_share(changes, arm.may_act, start, end) for changes, arm in devices]),
+        np.array([find_stop_time(changes, arm.fraction, end) for changes, arm in devices]),
+        list(absent_arms.values()),
+    )
 
 
 def find_experiment(history: ArmHistory, names: list[str], first_time: float, end: float) -> Experiment:
@@ -89,20 +127,14 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
     stage_times = {*list_stage_times(history, end), *list_stage_times(metered_history, end)}
     for stage_time in sorted(stage_times, reverse=True):
         start = _choose_start(history, names, max(stage_time + SETTLING_SECONDS, first_time), end)
-        arms = {} if start is None else _assign_arms(history, names, start, end)
-        selected = {index: arms.pop(name) for index, name in enumerate(names) if name in arms}
-        if start is not None and selected:
-            devices = [(history[names[index]], arm.may_act) for index, arm in selected.items()]
-            return Experiment(
-                start,
-                end,
-                min(change.unix_time for changes, _ in devices for change in changes if is_random(change)),
-                np.array(list(selected)),
-                np.array([arm.may_act for arm in selected.values()]),
-                np.array([arm.fraction for arm in selected.values()]),
-                np.array([compute_departed_share(*device, start, end) for device in devices]),
-                list(arms.values()),
-            )
+        if start is not None:
+            arms, reference_arms = _assign_arms(history, names, start, end)
+            if not arms.keys().isdisjoint(names):
+                experiment = _create_experiment(history, names, arms, start, end)
+                if reference_arms.keys().isdisjoint(names):
+                    return experiment
+                reference = _create_experiment(history, names, arms | reference_arms, start, end)
+                return replace(experiment, reference=reference)
         if (end := stage_time) <= first_time:
             break
     raise InputError(

@@ -4,16 +4,20 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import Experiment
+from fleetgrad.reports.rollout.estimates import include_interval
 from fleetgrad.reports.rollout.randomization import is_selection_balanced
 from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.statistics import Estimate
 
 MIN_ARM_METER_COUNT = 10
 _MIN_PRESENT_FRACTION = 0.9
-_MAX_DEPARTED_SHARES = {"acting": 0.05, "control": 0.01}
-"""Of a group's device-hours. Control devices that act hide an effect that the acting group still has."""
+_MAX_DEPARTED_SHARE = 0.05
+"""Of a group's device-hours, and of the control group's value of a metric."""
+_MAX_RELATIVE_EFFECT = 0.4
+"""The part of an ordinary acting meter's value that the policy is assumed to cause at most."""
 _EXAMPLE_COUNT = 5
 
 
@@ -24,6 +28,27 @@ class ArmExclusions:
     incomplete_count: int
     """Meters that lack more than a tenth of the period's readings."""
     implausible_reading_count: int
+
+
+@dataclass(frozen=True)
+class Crossover:
+    """The part of a metric that control devices used while they acted, which hides the effect on them."""
+
+    share: float
+    max_hidden_effect: float
+    """Per control meter."""
+
+    def widen_difference(self, difference: Estimate) -> Estimate:
+        """Include the difference that the groups would have if no control device had acted."""
+        return include_interval(difference, difference, 1 / (1 - min(self.share, _MAX_DEPARTED_SHARE)))
+
+    def describe_problem(self, difference: Estimate) -> str:
+        """Return why `difference` does not show the policy's effect, or an empty string."""
+        has_verdict = difference.low > 0 or difference.high < 0
+        may_reverse = has_verdict and self.max_hidden_effect > abs(difference.value)
+        if self.share <= _MAX_DEPARTED_SHARE and not may_reverse:
+            return ""
+        return "control devices that acted use enough energy to hide a part of the effect, or to reverse it"
 
 
 def select_intervals(readings: MeterReadings, experiment: Experiment) -> IntArray:
@@ -94,9 +119,20 @@ class CompleteMeters:
         """Return why the assigned groups do not show the policy's effect, or an empty string."""
         shares = self._experiment.departed_shares[self._is_complete]
         for name, is_member in (("acting", self.is_acting), ("control", ~self.is_acting)):
-            if (share := shares[is_member].mean()) > _MAX_DEPARTED_SHARES[name]:
+            if (share := shares[is_member].mean()) > _MAX_DEPARTED_SHARE:
                 return f"the {name} group's devices were outside their arm for {share:.0%} of the time"
         return ""
+
+    def measure_crossover(self, outcomes: FloatArray) -> Crossover:
+        """`outcomes` has each complete meter's value of a metric, or NaN."""
+        is_member = ~self.is_acting & ~np.isnan(outcomes)
+        shares, values = self._experiment.departed_shares[self._is_complete][is_member], outcomes[is_member]
+        if not (shares.any() and values.any()):
+            return Crossover(0.0, 0.0)
+        mean_size = np.abs(values).mean()
+        sizes = np.maximum(np.abs(values), mean_size)  # exports make a net value small, but not the effect
+        max_effects = np.maximum(_MAX_RELATIVE_EFFECT * sizes, values - values.mean())
+        return Crossover(float(np.mean(shares * sizes) / mean_size), float(np.mean(shares * max_effects)))
 
     def describe_imbalance(self, is_measured: BoolArray) -> str:
         """Return why the complete meters that are `is_measured` cannot be compared, or an empty string."""

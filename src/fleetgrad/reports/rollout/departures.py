@@ -1,20 +1,19 @@
 """Devices that lost their random arm, by a revocation or a label with a share of 0 or 1.
 
-Occupants leave if the policy harms them. Without them, the acting group would look better than it is, so they
-stay in their assigned group (intention to treat).
+Occupants leave if the policy harms them. Without them, the acting group would look better than it is, so a
+device whose departure an arm can have influenced is compared in its assigned arm (intention to treat).
 """
 
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from itertools import groupby, pairwise
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import groupby, pairwise, takewhile
 from operator import attrgetter
 from statistics import mode
 from typing import NamedTuple
 
 from fleetgrad.reports.rollout.history import (
-    MIN_STAGE_FRACTION,
     SETTLING_SECONDS,
     ArmAssignment,
     ArmHistory,
@@ -23,12 +22,17 @@ from fleetgrad.reports.rollout.history import (
     is_random_sample,
     list_changes,
 )
+from fleetgrad.reports.rollout.randomization import BALANCE_TAIL_PROBABILITY
 
 _MIN_BATCH_SIZE = 20
-"""Devices that left by one command are tested on their own if there are this many."""
-_SMALL_SAMPLE_TAIL_PROBABILITY = 0.05
-_MIN_EXCLUSION_SIZE = 5
-"""The arms of fewer devices cannot show that a command selected them regardless of their arm."""
+"""A command that selects fewer devices may select individuals, as a label for each customer does."""
+
+
+class AssignedArms(NamedTuple):
+    group_arms: dict[str, ArmAssignment]
+    """Of the devices in the report's groups."""
+    reference_arms: dict[str, ArmAssignment]
+    """The arms that devices would have without a label share whose selection an arm can have influenced."""
 
 
 class _Departure(NamedTuple):
@@ -46,42 +50,6 @@ def _has_excess_acting(arms: Sequence[ArmAssignment]) -> bool:
     return sum(arm.may_act for arm in arms) > math.ceil(sum(arm.fraction for arm in arms))
 
 
-def _select_possible_attrition(departures: Sequence[_Departure], meter_count: int) -> Iterator[_Departure]:
-    """Yield all but evident exclusions. Unrelated departures can hide harmed homes from a test of counts."""
-    settled = (item for item in departures if item.unix_time >= item.arm.unix_time + SETTLING_SECONDS)
-    for batch in _group_by_command(settled):
-        arms = [departure.arm for departure in batch]
-        if len(arms) >= _MIN_BATCH_SIZE and len(arms) > MIN_STAGE_FRACTION * (meter_count + len(arms)):
-            is_exclusion = is_random_sample(arms)
-        else:
-            is_exclusion = (
-                len(arms) >= _MIN_EXCLUSION_SIZE
-                and not _has_excess_acting(arms)
-                and is_random_sample(arms, _SMALL_SAMPLE_TAIL_PROBABILITY)
-            )
-        if not is_exclusion:
-            yield from batch
-
-
-def _select_arm_dependent(departures: Sequence[_Departure]) -> Iterator[_Departure]:
-    """Yield the departures that may be due to the arm. An exclusion of all hospitals, for example, is not."""
-    batch_sizes = Counter(departure.unix_time for departure in departures)
-    batches, individuals = defaultdict[float | None, list[_Departure]](list), []
-    for departure in departures:
-        if batch_sizes[departure.unix_time] >= _MIN_BATCH_SIZE:
-            batches[departure.unix_time].append(departure)
-        elif departure.unix_time < departure.arm.unix_time + SETTLING_SECONDS:
-            batches[None].append(departure)
-        else:
-            individuals.append(departure)
-    for batch in batches.values():
-        if not is_random_sample([departure.arm for departure in batch]):
-            yield from batch
-    arms = [departure.arm for departure in individuals]
-    if all(arm.may_act for arm in arms) or not is_random_sample(arms, _SMALL_SAMPLE_TAIL_PROBABILITY):
-        yield from individuals
-
-
 def _draw_arm(departure: _Departure, changes: Sequence[ArmAssignment], fraction: float) -> ArmAssignment:
     """A device acts while the share exceeds its uniform random threshold, which its earlier arms bound."""
     low = max((arm.fraction for arm in changes if is_random(arm) and not arm.may_act), default=0.0)
@@ -90,33 +58,77 @@ def _draw_arm(departure: _Departure, changes: Sequence[ArmAssignment], fraction:
     return DerivedArm(departure.arm.unix_time, threshold < fraction, fraction)
 
 
+def _find_departure(name: str, changes: Sequence[ArmAssignment]) -> _Departure | None:
+    """Return the last change that ended the device's random arm or, if it has one, lowered its share."""
+    for old, new in reversed(list(pairwise(changes))):
+        if is_random(old) and (not is_random(changes[-1]) or changes[-1].fraction < old.fraction):
+            return _Departure(name, old, new.unix_time)
+    return None
+
+
+def _map_fractions(history: ArmHistory, names: Iterable[str]) -> dict[float, float]:
+    """Map each earlier fraction of `names` to the most common last fraction of the devices that had it."""
+    last_fractions = defaultdict[float, list[float]](list)
+    for name in names:
+        for change in history[name]:
+            last_fractions[change.fraction].append(history[name][-1].fraction)
+    return {fraction: mode(sorted(values)) for fraction, values in last_fractions.items()}
+
+
+def _is_balanced(batch: Sequence[_Departure]) -> bool:
+    """The test of a small batch has little power, and keeping it dilutes little, so its level is higher."""
+    return is_random_sample([item.arm for item in batch], max(1 / len(batch), BALANCE_TAIL_PROBABILITY))
+
+
+class _Cause(NamedTuple):
+    """Departures with equal values are tested together."""
+
+    is_metered: bool
+    is_revoked: bool
+    is_predetermined: bool
+    """The devices were selected before any arm of theirs took effect, or in bulk by labels from that time."""
+    bulk_command_time: float | None
+
+
 def assign_departed_devices(
     history: ArmHistory, arms: Mapping[str, ArmAssignment], meter_names: Collection[str]
-) -> dict[str, ArmAssignment]:
+) -> AssignedArms:
     """Return the arms that devices would have, had they not left because of an earlier arm.
 
     `history` ends at the start of the period, and `arms` are the random ones at that time.
     """
-    departures, later_fractions = {}, defaultdict[float, list[float]](list)
-    for name, changes in history.items():
-        if name in arms:
-            for change in changes:
-                later_fractions[change.fraction].append(arms[name].fraction)
-        elif changes and not is_random(changes[-1]):
-            for old, new in pairwise(changes):
-                if is_random(old):
-                    departures[name] = _Departure(name, old, new.unix_time)
-    fractions = {fraction: mode(sorted(values)) for fraction, values in later_fractions.items()}
-    metered = [departures[name] for name in meter_names if name in departures]
-    retained = [
-        *_select_arm_dependent(list(departures.values())),
-        *_select_possible_attrition(metered, sum(name in arms for name in meter_names)),
-    ]
-    return {
-        departure.name: _draw_arm(departure, history[departure.name], fractions[departure.arm.fraction])
-        for departure in retained
-        if departure.arm.fraction in fractions
-    }
+    metered_names, result = set(meter_names), AssignedArms({}, {})
+    fractions = _map_fractions(history, arms) | _map_fractions(history, arms.keys() & metered_names)
+    departures = [item for name, changes in history.items() if (item := _find_departure(name, changes))]
+    command_sizes = Counter(history[item.name][-1].unix_time for item in departures)
+    batches, drawn_arms = defaultdict[_Cause, list[_Departure]](list), {}
+    for item in departures:
+        changes = history[item.name]
+        if (fraction := fractions.get(item.arm.fraction)) is None:
+            continue
+        if is_random(last := changes[-1]) and last.fraction >= fraction:
+            continue
+        drawn_arms[item.name] = _draw_arm(item, changes, fraction)
+        is_bulk = command_sizes[last.unix_time] >= _MIN_BATCH_SIZE
+        is_predetermined = last.unix_time < next(filter(is_random, changes)).unix_time + SETTLING_SECONDS or (
+            is_bulk and not last.is_relabelled and not last.is_revoked
+        )
+        if not is_random(last):
+            command_time = last.unix_time if is_bulk else None
+            cause = _Cause(item.name in metered_names, last.is_revoked, is_predetermined, command_time)
+            batches[cause].append(item)
+        elif not is_predetermined:
+            result.reference_arms[item.name] = drawn_arms[item.name]
+    for cause, batch in batches.items():
+        if cause.is_predetermined and is_random_sample([item.arm for item in batch]):
+            continue
+        batch_arms = {item.name: drawn_arms[item.name] for item in batch}
+        # Most of those that would act now never did.
+        precedes_stage = sum(batch_arms[item.name].fraction - 2 * item.arm.fraction for item in batch) > 0
+        is_attrition = cause.is_metered and cause.is_revoked and not precedes_stage
+        is_exclusion = not is_attrition and _is_balanced(batch)
+        (result.reference_arms if is_exclusion else result.group_arms).update(batch_arms)
+    return result
 
 
 def find_reassigned_devices(history: ArmHistory, start: float, end: float) -> set[str]:
@@ -135,6 +147,12 @@ def find_reassigned_devices(history: ArmHistory, start: float, end: float) -> se
         if len(batch) >= _MIN_BATCH_SIZE and not may_be_attrition and is_random_sample(arms):
             names |= batch_names
     return names
+
+
+def find_stop_time(changes: Sequence[ArmAssignment], fraction: float, end: float) -> float:
+    """Return the time from which the share stays below `fraction` until `end`, or infinity."""
+    last_changes = takewhile(lambda change: change.fraction < fraction, reversed(list_changes(changes, end)))
+    return min((change.unix_time for change in last_changes), default=math.inf)
 
 
 def compute_departed_share(

@@ -94,6 +94,13 @@ def widen_estimate(estimate: Estimate, margins: FloatArray) -> Estimate:
     return Estimate(value, min(estimate.low, value - below), max(estimate.high, value + above))
 
 
+def include_interval(estimate: Estimate, other: Estimate, factor: float) -> Estimate:
+    """Widen the interval of `estimate` to include that of `other` times the positive `factor`."""
+    return Estimate(
+        estimate.value, min(estimate.low, factor * other.low), max(estimate.high, factor * other.high)
+    )
+
+
 def subtract_estimates(first: Estimate, second: Estimate) -> Estimate:
     """Combine independent intervals, which may be asymmetric, by adding their margins in quadrature."""
     value = first.value - second.value

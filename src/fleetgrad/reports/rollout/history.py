@@ -30,11 +30,20 @@ class ArmAssignment(Protocol):
     def fraction(self) -> float:
         """The probability with which the device was assigned to act. It is 0 after a revocation."""
 
+    @property
+    def is_relabelled(self) -> bool:
+        """Whether `fraction` is due to a change of labels after the device's first random arm."""
+
+    @property
+    def is_revoked(self) -> bool: ...
+
 
 class DerivedArm(NamedTuple):
     unix_time: float
     may_act: bool
     fraction: float
+    is_relabelled: bool = False
+    is_revoked: bool = False
 
 
 ArmHistory = Mapping[str, Sequence[ArmAssignment]]

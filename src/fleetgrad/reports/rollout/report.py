@@ -17,10 +17,16 @@ from fleetgrad.reports.rollout.completeness import (
     find_omitted_intervals,
     select_intervals,
 )
-from fleetgrad.reports.rollout.estimates import estimate_arm_means, subtract_estimates, widen_estimate
+from fleetgrad.reports.rollout.estimates import (
+    estimate_arm_means,
+    include_interval,
+    subtract_estimates,
+    widen_estimate,
+)
 from fleetgrad.reports.rollout.power import MeterPower
 from fleetgrad.reports.rollout.randomization import compute_permutation_margins
 from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.rollout.selection_bias import compute_compliance, remove_unmatched_meters
 from fleetgrad.reports.statistics import Estimate
 
 _HOURS = np.arange(24)
@@ -93,8 +99,8 @@ def _create_metric_weights(
 
 def _estimate_effects(
     meters: CompleteMeters, power: MeterPower, profiles: FloatArray, hours: IntArray, weights: FloatArray
-) -> list[tuple[Effect, BoolArray]]:
-    """Return the effect, and which meters measure it, for each column of `weights` and then for the peak."""
+) -> list[tuple[Effect, FloatArray]]:
+    """Return (effect, each meter's value or NaN) for each column of `weights` and then for the peak."""
     arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
     arm_powers = [power.select_meters(is_member) for is_member, _ in arms]
     totals = [arm_power.sum_intervals() for arm_power in arm_powers]
@@ -115,7 +121,7 @@ def _estimate_effects(
         # The arms' parts of a margin add up to it in quadrature.
         acting = widen_estimate(acting, margins * np.sqrt(1 - acting_share))
         control = widen_estimate(control, margins[::-1] * np.sqrt(acting_share))
-        effects.append((Effect(acting, control, difference), ~np.isnan(column)))
+        effects.append((Effect(acting, control, difference), column))
     return effects
 
 
@@ -145,8 +151,14 @@ def compare_arms(
 
     metrics, names_by_problem = {}, defaultdict(list)
     for name in (*metric_weights, "fleet_peak_kw"):
-        effect, is_measured = effects[name]
-        problem = meters.describe_imbalance(is_measured) or meters.describe_dilution()
+        effect, outcomes = effects[name]
+        crossover = meters.measure_crossover(outcomes)
+        effect = replace(effect, difference=crossover.widen_difference(effect.difference))
+        problem = (
+            meters.describe_imbalance(~np.isnan(outcomes))
+            or meters.describe_dilution()
+            or crossover.describe_problem(effect.difference)
+        )
         if problem := problem or ("" if name == "event_kw" else coverage_problem):
             names_by_problem[problem].append(name)
         metrics[name] = replace(effect, is_reliable=not problem)
@@ -175,6 +187,24 @@ def compare_arms(
     )
 
 
+def _include_reference(report: RolloutReport, reference: RolloutReport, factor: float) -> RolloutReport:
+    """Widen each difference to include that of `reference`, whose dilution `factor` corrects."""
+
+    def widen_effect(effect: Effect, other: Effect) -> Effect:
+        return replace(effect, difference=include_interval(effect.difference, other.difference, factor))
+
+    metrics = {name: widen_effect(effect, reference.metrics[name]) for name, effect in report.metrics.items()}
+    pairs = zip(report.hourly_kw, reference.hourly_kw, strict=True)
+    hourly_kw = [effect and other and widen_effect(effect, other) for effect, other in pairs]
+    warnings = [
+        f"{name} is {effect.describe_direction()} only without the meters that were excluded or got another "
+        "share. The policy can have influenced which those are, so the interval allows for them"
+        for name, effect in report.metrics.items()
+        if effect.describe_direction() != metrics[name].describe_direction()
+    ]
+    return replace(report, metrics=metrics, hourly_kw=hourly_kw, warnings=report.warnings + warnings)
+
+
 def create_report(
     readings: MeterReadings,
     experiment: Experiment,
@@ -183,7 +213,7 @@ def create_report(
     calendar: Calendar | None,
 ) -> RolloutReport:
     """Compare the arms with the calendar's prices and events in each of the meters' own intervals."""
-    experiment = experiment.trim_to_days(time_zone)
+    experiment = remove_unmatched_meters(readings, experiment.trim_to_days(time_zone))
     intervals, prices, event_fractions, warnings = select_intervals(readings, experiment), None, None, []
     if config and calendar:
         starts, seconds = readings.starts[intervals], readings.interval_seconds
@@ -198,6 +228,10 @@ def create_report(
         warnings.append(f"event_kw leaves out the {count} intervals in which an event starts or ends")
     is_event = None if event_fractions is None else event_fractions == 1
     report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
+    if reference := experiment.reference:
+        reference_report = compare_arms(readings, reference, intervals, time_zone, prices, is_event)
+        factor = compute_compliance(experiment) / compute_compliance(reference)
+        report = _include_reference(report, reference_report, factor)
     if prices is None:
         warnings.append(
             f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "

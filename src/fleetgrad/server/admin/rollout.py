@@ -16,6 +16,9 @@ class ArmChange(NamedTuple):
     """The probability with which the device was assigned to act."""
     rule: str = ""
     """The labels of the share that applies, as `KEY=VALUE,...`. Empty for the fleet's share."""
+    is_relabelled: bool = False
+    """Whether another share would apply with the labels that the device had at its first random arm."""
+    is_revoked: bool = False
 
 
 class DeviceArms(NamedTuple):
@@ -24,19 +27,27 @@ class DeviceArms(NamedTuple):
     """Oldest first. The first is at the device's enrolment."""
     revocation_unix_time: float | None = None
     """A revoked device gets no reply, so later changes do not apply to it."""
+    initial_labels: dict[str, str] | None = None
+    """The labels at the time of the first random arm, which no arm can have influenced."""
 
     def list_history(self) -> list[ArmChange]:
         """Return `changes`, followed by any revocation as a change to fraction 0."""
-        unix_time = self.revocation_unix_time
-        return self.changes if unix_time is None else [*self.changes, ArmChange(unix_time, False, 0.0)]
+        if self.revocation_unix_time is None:
+            return self.changes
+        return [*self.changes, ArmChange(self.revocation_unix_time, False, 0.0, is_revoked=True)]
 
 
-def _record_arm(name: str, device: DeviceArms, rollout: Rollout | None, unix_time: float) -> None:
+def _record_arm(name: str, device: DeviceArms, rollout: Rollout | None, unix_time: float) -> DeviceArms:
     share = find_share(rollout, device.labels)
+    if device.initial_labels is None and 0 < share.fraction < 1:
+        device = device._replace(initial_labels=device.labels)
+    initial_labels = device.labels if device.initial_labels is None else device.initial_labels
+    is_relabelled = initial_labels != device.labels and find_share(rollout, initial_labels) != share
     may_act = may_device_act(rollout, compute_agent_id(name), device.labels)
-    change = ArmChange(unix_time, may_act, share.fraction, format_labels(share.labels))
+    change = ArmChange(unix_time, may_act, share.fraction, format_labels(share.labels), is_relabelled)
     if device.revocation_unix_time is None and not (device.changes and device.changes[-1][1:] == change[1:]):
         device.changes.append(change)
+    return device
 
 
 def read_device_arms(client: AdminClient) -> dict[str, DeviceArms]:
@@ -49,12 +60,11 @@ def read_device_arms(client: AdminClient) -> dict[str, DeviceArms]:
             case Rollout():
                 rollout = entry.body
                 for name, arms in devices.items():
-                    _record_arm(name, arms, rollout, entry.unix_time)
+                    devices[name] = _record_arm(name, arms, rollout, entry.unix_time)
             case Enrolment(devices=enrolled_devices):
                 for device in enrolled_devices:
                     arms = devices.get(device.name, DeviceArms({}, []))._replace(labels=device.labels)
-                    devices[device.name] = arms
-                    _record_arm(device.name, arms, rollout, entry.unix_time)
+                    devices[device.name] = _record_arm(device.name, arms, rollout, entry.unix_time)
             case Revocation(agent_indexes=agent_indexes):
                 names = list(devices)  # agent indexes count from 1, in order of enrolment
                 for name in (names[agent_index - 1] for agent_index in agent_indexes):
