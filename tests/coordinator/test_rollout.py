@@ -5,6 +5,7 @@ import pytest
 
 from fleetgrad.coordinator.entries import Rollout
 from fleetgrad.coordinator.rollout import change_rollout, find_share, may_device_act
+from fleetgrad.server.admin.monitoring.rollout_summary import summarize_rollout
 
 AGENT_COUNT = 20_000
 
@@ -70,18 +71,20 @@ def test_exception_to_an_exclusion_outlasts_a_command_for_other_devices():
 
 @pytest.mark.parametrize("max_exclusion_count", [1, 8])
 def test_random_commands_follow_the_documented_rule(max_exclusion_count):
-    """Where exclusions overlap, a device may stay excluded although the rule would let it act."""
     label_sets = [
         {key: value for key, value in zip("abc", values, strict=True) if value}
         for values in itertools.product(("", "1", "2"), repeat=3)
     ]
     for seed in range(300):
-        rng, rollout, exclusion_count = random.Random(seed), None, 0
+        rng, rollout, exclusion_count, all_exclusions = random.Random(seed), None, 0, []
         fractions, exclusions = [1.0] * len(label_sets), [[] for _ in label_sets]
-        for _ in range(8):
+        for _ in range(16):
             labels = rng.choices(label_sets, [2.0 ** -len(labels) for labels in label_sets])[0]
             fraction = 0.0 if exclusion_count < max_exclusion_count and rng.random() < 0.4 else rng.random()
             exclusion_count += not fraction
+            all_exclusions = [e for e in all_exclusions if e != labels] + [labels] * bool(
+                labels and not fraction
+            )
             previous, rollout = rollout, change_rollout(rollout, fraction, labels, False, "")
             for index, device in enumerate(label_sets):
                 actual = find_share(rollout, device).fraction
@@ -93,5 +96,18 @@ def test_random_commands_follow_the_documented_rule(max_exclusion_count):
                     exclusions[index] = [e for e in exclusions[index] if not e.items() <= labels.items()]
                 elif labels:
                     exclusions[index].append(labels)
+                else:
+                    exclusions[index] = [e for e in all_exclusions if e.items() <= device.items()]
                 expected = 0 if exclusions[index] else fractions[index]
-                assert actual == expected or (actual == 0 and max_exclusion_count > 1), seed
+                assert actual == expected, seed
+
+
+@pytest.mark.parametrize("other_labels", [{}, {"region": "north", "tariff": "flat"}])
+def test_exception_to_an_exclusion_returns_when_an_overlapping_exclusion_ends(other_labels):
+    hospital, north, rollout = {"type": "hospital"}, {"region": "north"}, None
+    for fraction, labels in [(0, hospital), (0.2, hospital | north), (0, north), (0.3, other_labels)]:
+        rollout = change_rollout(rollout, fraction, labels, False, "")
+    assert find_share(rollout, hospital | north).fraction == 0
+    assert not any(s.fraction for s in summarize_rollout(rollout, {}).shares if s.labels == hospital | north)
+    rollout = change_rollout(rollout, 0.5, north, False, "")
+    assert [find_share(rollout, labels).fraction for labels in (hospital | north, hospital)] == [0.5, 0]

@@ -6,11 +6,14 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from fleetgrad.coordinator.entries import LabelShare
 from fleetgrad.coordinator.rollout import MAX_LABEL_SHARE_COUNT, change_rollout, find_share
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.service import AdminService
+from fleetgrad.server.archiver.derived_tables import find_any_mismatch
 from tests.server import operator_harness
 from tests.server.operator_harness import ArchiveCluster
 
@@ -128,3 +131,21 @@ def test_abandoned_enrolment_does_not_undo_a_correction_that_changed_nothing(clu
     assert cluster.run_command("agents", "enrol", path)["unchanged_count"] == 1
     with pytest.raises(InputError, match="'a' was changed concurrently"):
         cluster.answer_request(request)
+
+
+def test_state_that_release_0_6_stored_without_exclusion_labels_is_no_damage(cluster):
+    hospital, north, rollout = {"type": "hospital"}, {"region": "north"}, None
+    for fraction, labels in [
+        (0, hospital),
+        (0.2, hospital | {"a": "1"}),
+        (0, north),
+        (0.3, north | {"b": "1"}),
+    ]:
+        rollout = change_rollout(rollout, fraction, labels, False, "")
+    cluster.append_body(rollout)
+    old_shares = tuple(LabelShare(share.labels, share.fraction) for share in rollout.label_shares)
+    assert old_shares != rollout.label_shares
+    for shares, expected_table in [(old_shares, ""), (old_shares[1:], "state")]:
+        store = cluster.archive.entries
+        store.state = replace(store.state, rollout=replace(rollout, label_shares=shares))
+        assert find_any_mismatch(cluster.archive) == expected_table

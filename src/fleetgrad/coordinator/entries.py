@@ -29,6 +29,8 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
 class LabelShare(_Record, frozen=True):
     labels: dict[str, str]
     fraction: float
+    exclusion_labels: dict[str, str] | None = None
+    """If set, this share of 0 is a part of the exclusion with these labels, and ends with it."""
 
 
 class Rollout(_Record, frozen=True, tag="rollout"):

@@ -3,6 +3,7 @@
 import hashlib
 import os
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 
 from fleetgrad.coordinator.entries import LabelShare, Rollout
 from fleetgrad.errors import InputError
@@ -24,11 +25,12 @@ def change_rollout(
 
     A label share of 0 is an exclusion. A positive `fraction` applies to an excluded device only if `labels`
     has all of the exclusion's labels, or an earlier command had them. No other device's share changes.
+    A `fraction` of 0 without `labels` also ends every exception to an exclusion.
     """
     current = current or create_rollout(1.0)
     share, shares = LabelShare(labels, fraction), current.label_shares
     if labels or not keeps_label_shares:
-        shares = _remove_replaced_shares(_insert_share(shares, share) if fraction else [share, *shares])
+        shares = _remove_replaced_shares((_insert_share if fraction else _insert_exclusion)(shares, share))
     # Exclusions do not count, because a stop is never refused and no command removes them in bulk.
     if _count_positive_shares(shares) > max(
         MAX_LABEL_SHARE_COUNT, _count_positive_shares(current.label_shares)
@@ -44,41 +46,76 @@ def _count_positive_shares(shares: Iterable[LabelShare]) -> int:
     return sum(share.fraction > 0 for share in shares)
 
 
+def _get_exclusion_labels(share: LabelShare) -> dict[str, str]:
+    """Return the labels that a command must have to end `share`, whose fraction is 0."""
+    return share.exclusion_labels or share.labels
+
+
+def _is_named(share: LabelShare, labels: dict[str, str]) -> bool:
+    return not share.fraction and _get_exclusion_labels(share).items() <= labels.items()
+
+
 def _intersect_shares(shares: Iterable[LabelShare], labels: dict[str, str]) -> list[LabelShare]:
     """Return `shares`, each limited to the devices that also have `labels`, if such devices can exist."""
     return [
-        LabelShare(s.labels | labels, s.fraction) for s in shares if s.labels | labels == labels | s.labels
+        LabelShare(s.labels | labels, s.fraction, None if s.fraction else _get_exclusion_labels(s))
+        for s in shares
+        if s.labels | labels == labels | s.labels
     ]
+
+
+def _insert_exclusion(shares: Sequence[LabelShare], exclusion: LabelShare) -> list[LabelShare]:
+    return [exclusion, *shares] if exclusion.labels else [share for share in shares if not share.fraction]
 
 
 def _insert_share(shares: Sequence[LabelShare], new_share: LabelShare) -> list[LabelShare]:
     """Put a positive share after the exclusions that it does not name, and before every other share."""
-
-    def is_named(share: LabelShare) -> bool:
-        return share.labels.items() <= new_share.labels.items()
-
+    is_named = partial(_is_named, labels=new_share.labels)
     end_index = max((i + 1 for i, s in enumerate(shares) if not s.fraction and not is_named(s)), default=0)
     leading_shares, named_exclusions = list[LabelShare](), list[LabelShare]()
     for share in shares[:end_index]:
         if share.fraction:  # an exception to a later exclusion, which must stay before that exclusion
             leading_shares += _intersect_shares([new_share, *named_exclusions], share.labels)
-        (named_exclusions if is_named(share) and not share.fraction else leading_shares).append(share)
+        (named_exclusions if is_named(share) else leading_shares).append(share)
     return [*leading_shares, new_share, *named_exclusions, *shares[end_index:]]
 
 
+def _is_replaced(share: LabelShare, earlier: LabelShare) -> bool:
+    """Return whether `earlier` precedes `share` for all of its devices, whichever exclusions end."""
+    if not earlier.labels.items() <= share.labels.items():
+        return False
+    if earlier.fraction:
+        return bool(share.fraction or share.exclusion_labels) or earlier.labels == share.labels
+    return _get_exclusion_labels(earlier) == _get_exclusion_labels(share)
+
+
+def _is_shadowed(shares: Sequence[LabelShare], index: int) -> bool:
+    return any(earlier.labels.items() <= shares[index].labels.items() for earlier in shares[:index])
+
+
 def _remove_replaced_shares(shares: Sequence[LabelShare]) -> tuple[LabelShare, ...]:
-    """Remove the fleet's share, and those that cannot apply. Only its own labels replace an exclusion."""
+    """Remove the fleet's share, and those that can never apply again.
+
+    An exception to one exclusion stays while another exclusion shadows it, and applies again after that.
+    """
+    kept = [s for i, s in enumerate(shares) if s.labels and not any(_is_replaced(s, e) for e in shares[:i])]
     return tuple(
         share
-        for index, share in enumerate(shares)
-        if share.labels
-        and not any(
-            earlier.labels.items() <= share.labels.items()
-            if share.fraction
-            else earlier.labels == share.labels
-            for earlier in shares[:index]
-        )
+        for index, share in enumerate(kept)
+        if not share.fraction
+        or not _is_shadowed(kept, index)
+        or any(_is_named(later, share.labels) for later in kept[index:])
     )
+
+
+def list_current_shares(rollout: Rollout | None) -> list[LabelShare]:
+    """Return the exclusions, and the other label shares that no earlier one shadows."""
+    shares = rollout.label_shares if rollout else ()
+    return [
+        s
+        for i, s in enumerate(shares)
+        if not ((s.fraction or s.exclusion_labels) and _is_shadowed(shares, i))
+    ]
 
 
 def format_labels(labels: Mapping[str, str]) -> str:

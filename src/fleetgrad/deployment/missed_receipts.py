@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
-from fleetgrad.coordinator.rollout import format_labels
+from fleetgrad.coordinator.rollout import format_labels, list_current_shares
 from fleetgrad.deployment.receipt_order import find_rollback_source
 from fleetgrad.server.admin.changes.devices import is_simulated_name
 from fleetgrad.server.admin.client.receipts import Receipt
@@ -35,7 +35,7 @@ def _iterate_values(receipt: Receipt, label_keys: dict[str, set[str]]) -> Iterat
     for name in receipt.quarantine_names:
         if not is_simulated_name(name):
             yield f"the quarantine of {name!r}", not receipt.is_release
-    for share in receipt.rollout.label_shares if receipt.rollout else ():
+    for share in list_current_shares(receipt.rollout):
         yield f"the exclusion of {format_labels(share.labels)}", not share.fraction
 
 

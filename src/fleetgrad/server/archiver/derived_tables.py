@@ -4,6 +4,7 @@ SQLite has no checksums. A changed key in `decisions` would let a submission be 
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Round, decode_entry, hash_entry
 from fleetgrad.coordinator.state import State, apply_entry
@@ -86,6 +87,16 @@ def _checkpoint_matches(archive: Archive, parent: State, state: State) -> bool:
     return version <= parent.version or archive.policies.read_checkpoint(version).digest == expected_digest
 
 
+def _state_matches(stored_state: State, state: State) -> bool:
+    """Release 0.6.0 stores no `exclusion_labels`, and could commit a NaN, whose encodings alone are equal."""
+    expected_states = [state]
+    if state.rollout:
+        shares = tuple(replace(share, exclusion_labels=None) for share in state.rollout.label_shares)
+        expected_states.append(replace(state, rollout=replace(state.rollout, label_shares=shares)))
+    encode = msgspec.msgpack.encode
+    return any(stored_state == s or encode(stored_state) == encode(s) for s in expected_states)
+
+
 def _sum_terms(archive: Archive, table: str, term: str) -> tuple[int, int]:
     """Return the row count and the sum of `term`.
 
@@ -122,9 +133,7 @@ def find_any_mismatch(archive: Archive) -> str:
             bitmap_sum += int((((keys >> 5) % _MODULUS << (keys & 31)) % _MODULUS).sum())
     _, stored_bitmap_sum = _sum_terms(archive, "decision_bitmaps", _BITMAP_TERM)
     checks = {
-        # Release 0.6.0 could commit a NaN, which only the encodings show to be equal.
-        "state": state == archive.state
-        or msgspec.msgpack.encode(state) == msgspec.msgpack.encode(archive.state),
+        "state": state is not None and _state_matches(archive.state, state),
         "agents": agents.matches_table(archive),
         "versions": versions.fetchone() is None,
         "rounds": rounds.fetchone() is None,

@@ -12,7 +12,7 @@ import numpy as np
 
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import Enrolment, Revocation, Rollout
-from fleetgrad.coordinator.rollout import find_share, format_labels, may_device_act
+from fleetgrad.coordinator.rollout import find_share, format_labels, list_current_shares, may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import DeviceActivity
 from fleetgrad.server.admin import documents
@@ -85,7 +85,7 @@ def summarize_rollout(
 ) -> documents.RolloutSummary:
     shares = {
         format_labels(share.labels): documents.ShareCounts(share.labels, share.fraction)
-        for share in (*(rollout.label_shares if rollout else ()), find_share(rollout, {}))
+        for share in (*list_current_shares(rollout), find_share(rollout, {}))
     }
     labels: dict[tuple[str, str], documents.LabelCounts] = {}
     summary = documents.RolloutSummary(shares[""].fraction, 0, {}, list(shares.values()), [])

@@ -11,7 +11,7 @@ from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
 from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
-from fleetgrad.coordinator.rollout import format_labels
+from fleetgrad.coordinator.rollout import format_labels, list_current_shares
 from fleetgrad.errors import InputError
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import OutcomeCode
@@ -166,8 +166,10 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
         case entries.Reconfiguration(config=config, assigned_names=names):
             values = msgspec.structs.asdict(config)
             action, details = "configure", [f"{name}={values.get(name)}" for name in names or values]
-        case entries.Rollout(fraction=fraction, label_shares=shares, reason=reason):
-            texts = [f"{format_labels(share.labels)}: {share.fraction}" for share in shares]
+        case entries.Rollout(fraction=fraction, reason=reason) as rollout:
+            texts = [
+                f"{format_labels(share.labels)}: {share.fraction}" for share in list_current_shares(rollout)
+            ]
             action, details = "rollout", [f"fraction={fraction}", *texts, reason]
         case entries.JobUpdate(changes=changes, reason=reason):
             action, details = "update", [*changes, reason]
