@@ -41,12 +41,31 @@ class EtcdMembership:
         }
         self.voter_counts, self.remaining_change_count = set(), -1
         self._new_ids = itertools.count(replica_count)
+        self._values = {}
 
     def _record_change(self):
         self.voter_counts.add(sum(not member.is_learner for member in self.members.values()))
         self.remaining_change_count -= 1
         if self.remaining_change_count == 0:
             raise CrashError
+
+    async def read_local(self, operation):
+        value = self._values.get(operation["request_range"]["key"])
+        return SimpleNamespace(get_value=lambda _: value)
+
+    async def put_value(self, key, value):
+        self._values[key] = value
+
+    async def delete_key(self, key, timeout_seconds):
+        self._values.pop(key, None)
+
+    async def run_transaction(self, comparison, on_success, on_failure, timeout_seconds):
+        is_equal = self._values.get(comparison["key"]) == comparison["value"]
+        for operation in on_success if is_equal else on_failure:
+            if "request_put" in operation:
+                await self.put_value(**operation["request_put"])
+            else:
+                await self.delete_key(operation["request_delete_range"]["key"], timeout_seconds)
 
     async def list_members(self):
         return [replace(member) for member in self.members.values()]

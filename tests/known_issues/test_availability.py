@@ -1,4 +1,3 @@
-import asyncio
 import json
 import os
 import signal
@@ -11,7 +10,6 @@ import pytest
 from experiments.starved_cluster import JOB, count_rounds
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.storage.archive import Archive
-from tests.cluster.test_membership import EtcdMembership
 
 ROOT = Path(__file__).parents[2]
 
@@ -49,20 +47,3 @@ def test_version_follows_each_of_six_restarts_within_30_seconds():
     command = [sys.executable, ROOT / "experiments/restart_cluster.py", "1,6,11,16,21,26"]
     trials = map(json.loads, subprocess.check_output(command).splitlines())
     assert [trial["first_version_seconds"] <= 30 for trial in trials] == [True] * 6
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="serving-6: etcd has no conditional removal")
-def test_eviction_by_a_paused_supervisor_removes_no_voter():
-    etcd = EtcdMembership(5)
-    asyncio.run(etcd.rejoin_replica("replica-3", 3))
-
-    async def remove_after_pause(member_id):
-        del etcd.remove_member
-        await etcd.promote_learner(member_id)
-        await etcd.rejoin_replica("replica-2", 3)
-        etcd.remaining_change_count = 1
-        await etcd.remove_member(member_id)
-
-    etcd.remove_member = remove_after_pause
-    asyncio.run(etcd.rejoin_replica("replica-4"))
-    assert min(etcd.voter_counts) == 4

@@ -21,6 +21,8 @@ Operation = dict[str, Any]
 REQUEST_TIMEOUT_SECONDS = 2.0
 MAX_RESPONSE_BYTES = 4 << 20
 """The gateway of etcd 3.4.16 fails if a response is larger, before Base64."""
+EMPTY_REVISION = 1
+"""The revision of a database that has never been written."""
 
 _ABSENT_KEY = b"absent"
 _MAX_LISTED_KEY_COUNT = MAX_RESPONSE_BYTES // 128
@@ -152,8 +154,15 @@ class EtcdClient:
 
     async def confirm_revision(self, timeout_seconds: float) -> int:
         """Return a local revision that includes every write committed before this call."""
-        request = {"key": _ABSENT_KEY}
-        return (await self._propose_request("kv/deleterange", request, timeout_seconds)).header.revision
+        return await self.delete_key(_ABSENT_KEY, timeout_seconds)
+
+    async def delete_key(self, key: bytes, timeout_seconds: float) -> int:
+        """Return the local revision after the deletion. A late attempt can delete `key` again."""
+        return (await self._propose_request("kv/deleterange", {"key": key}, timeout_seconds)).header.revision
+
+    async def put_value(self, key: bytes, value: bytes) -> None:
+        """The request is not retried, so it takes effect at most once."""
+        await self.call("kv/put", {"key": key, "value": value}, dict)
 
     async def read_confirmed(self, *operations: Operation, timeout_seconds: float) -> TransactionResponse:
         """Run read operations on a state that includes every write committed before this call.

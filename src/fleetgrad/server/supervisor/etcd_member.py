@@ -56,7 +56,13 @@ from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit, set
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, HangWatchdog, Watchdog
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
-from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdError, MemberStatus
+from fleetgrad.storage.etcd_client import (
+    EMPTY_REVISION,
+    REQUEST_TIMEOUT_SECONDS,
+    EtcdClient,
+    EtcdError,
+    MemberStatus,
+)
 from fleetgrad.storage.etcd_wal import WalReader
 
 _STEADY_POLL_SECONDS = 0.5
@@ -396,6 +402,9 @@ class EtcdMember:
             if voter_count < self._config.majority_count:
                 # Their quorum may depend on a machine that still runs the identity which a rejoin retires.
                 return f"{reason}; the other replicas must form a quorum without {self._config.name}"
+            if await etcd.confirm_revision(REQUEST_TIMEOUT_SECONDS) == EMPTY_REVISION:
+                # A rejoin writes keys, and `find_log_loss` initializes the log only in an empty database.
+                return f"{reason}; the other replicas must initialize the log"
             stalled_names = [
                 p.name for p in peers if p.etcd_role is EtcdRole.STOPPED or find_archive_gap(p, peers)
             ]

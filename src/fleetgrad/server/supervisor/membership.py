@@ -2,9 +2,7 @@
 
 The old identity is retired: it stays a silent voter until the new one has caught up. With n replicas there
 are always n or n - 1 voters, so the quorum is always exactly a majority of the replicas. Each step is
-idempotent, and a crash between steps restarts them.
-
-The exception is an eviction that a pause delays past its member's promotion: see `check_voter_count`.
+idempotent, and a crash between steps restarts them. Every removal goes through `member_removal`.
 """
 
 import itertools
@@ -13,6 +11,11 @@ from collections.abc import Collection, Sequence
 
 from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.errors import FleetgradError
+from fleetgrad.server.supervisor.member_removal import (
+    complete_removal,
+    confirm_voter,
+    remove_member_if_unchanged,
+)
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, MemberRecord
 
 _REJOIN_STALL_TIMEOUT_SECONDS = 10.0
@@ -62,7 +65,7 @@ def _find_surplus_voter(
 ) -> MemberRecord | None:
     """Return a retired voter whose successor is a voter or `own_id`, unless too few voters would remain.
 
-    One whose successor votes comes first. So all callers choose the same, and cannot remove two at once.
+    One whose successor votes comes first, since a successor of release 0.6.0 removes it unconditionally.
     """
     voters = sorted((member for member in members if not member.is_learner), key=lambda member: member.id)
     if len(voters) < len(config.replicas):
@@ -79,8 +82,9 @@ def _find_surplus_voter(
 
 async def remove_replaced_voter(etcd: EtcdClient, config: ReplicaConfig) -> None:
     """Complete the rejoin of a replica that failed after its promotion."""
-    if surplus := _find_surplus_voter(await etcd.list_members(), config):
-        await etcd.remove_member(surplus.id)
+    members = await etcd.list_members()
+    if surplus := _find_surplus_voter(members, config):
+        await remove_member_if_unchanged(etcd, surplus.id, members)
 
 
 class Rejoiner:
@@ -106,7 +110,7 @@ class Rejoiner:
             stalled_names: Those of them that cannot complete a rejoin at present.
         """
         config = self._config
-        members = await etcd.list_members()
+        members = await complete_removal(etcd)
         owner_names = find_owner_names(members, config)
         for member in members:
             if member.is_learner:
@@ -114,11 +118,10 @@ class Rejoiner:
                 name = owner_names[member.id]
                 if name in reachable_names and self._may_be_catching_up(member, name in stalled_names):
                     raise FleetgradError(f"another replica is rejoining at {member.peer_urls[0]}")
-                # Its own request for this removal may still arrive, and must then have no effect.
+                # If it runs an earlier release, its unconditional request for this removal may still arrive.
                 if surplus := _find_surplus_voter(members, config, member.id):
-                    await etcd.remove_member(surplus.id)
-                await etcd.remove_member(member.id)
-                members = [other for other in members if other is not surplus]
+                    members = await remove_member_if_unchanged(etcd, surplus.id, members)
+                members = await remove_member_if_unchanged(etcd, member.id, members)
         for member in members:
             if not member.is_learner and owner_names[member.id] == config.name:
                 await etcd.set_peer_url(member.id, _format_retired_url(config.name, member))
@@ -137,7 +140,7 @@ async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int
     Returns:
         Whether the membership was already in that state.
     """
-    members = await etcd.list_members()
+    members = await complete_removal(etcd)
     own = next((member for member in members if member.id == member_id), None)
     if own is None:
         raise EtcdError(f"member_id={member_id:x} is not in the membership of {etcd.url}")
@@ -149,13 +152,14 @@ async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int
             await etcd.set_peer_url(other.id, retired_url)  # Its machine has restarted since its retirement.
             return False
         if other.peer_urls == [peer_url] and other.is_learner:
-            await etcd.remove_member(other.id)  # A rejoin added it, and this disk was reinstated instead.
+            # A rejoin added it, and this disk was reinstated instead.
+            await remove_member_if_unchanged(etcd, other.id, members)
             return False
         if other.peer_urls == [peer_url]:
             await _release_address(etcd, config, other, owner_names[other.id])
             return False
     if surplus := _find_surplus_voter(members, config, member_id):
-        await etcd.remove_member(surplus.id)
+        await remove_member_if_unchanged(etcd, surplus.id, members)
     elif own.is_learner:
         await etcd.promote_learner(member_id)
     elif own.peer_urls != [peer_url]:
@@ -169,5 +173,5 @@ async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int
             ]
             if has_moved and format_peer_url(peer) not in used_urls:
                 await etcd.set_peer_url(member.id, format_peer_url(peer))
-        return True
+        return await confirm_voter(etcd, member_id)
     return False

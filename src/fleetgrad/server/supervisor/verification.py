@@ -16,12 +16,11 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.connections import create_etcd_client
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
-from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, KeyValue, build_list
+from fleetgrad.storage.etcd_client import EMPTY_REVISION, EtcdClient, EtcdError, KeyValue, build_list
 from fleetgrad.storage.etcd_gate import EtcdGate
 
 _INTERVAL_SECONDS = 30.0
 _TIMEOUT_SECONDS = 2.0
-_EMPTY_REVISION = 1
 
 
 class _Listing(NamedTuple):
@@ -73,7 +72,7 @@ async def find_log_loss(etcd: EtcdClient, own: ReplicaReport, peers: Sequence[Re
     """
     archived_index, name = max((r.archive.head_index if r.archive else 0, r.name) for r in (own, *peers))
     log = CommitLog(etcd)
-    if await etcd.confirm_revision(_TIMEOUT_SECONDS) == _EMPTY_REVISION:
+    if await etcd.confirm_revision(_TIMEOUT_SECONDS) == EMPTY_REVISION:
         await log.initialize(archived_index)
     head_index = await log.read_head()
     if archived_index <= head_index:
@@ -106,6 +105,7 @@ class DatabaseVerifier:
     async def check_voter_count(self) -> str:
         """Close the gate while a minority of the replicas could commit. Return why, or an empty string.
 
+        Only a removal that bypasses `member_removal`, as those of an earlier release do, can cause that.
         The state is unchanged, since the missing replicas can rejoin only through a verified voter.
         """
         voter_count = sum(not member.is_learner for member in await self._etcd.list_members())
