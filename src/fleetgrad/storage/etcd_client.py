@@ -6,7 +6,7 @@ Over its quota, etcd 3.4 refuses every transaction, so what is needed to free sp
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
@@ -142,7 +142,10 @@ class EtcdClient:
         self._session = session
         self._gate = gate
         self.url = url
-        self._attempts: set[asyncio.Task[None]] = set()
+        self._requests: set[asyncio.Task[Any]] = set()
+        self._raft_term = 0
+        """Of the last response to a proposal."""
+        self._status_request: asyncio.Task[int | None] | None = None
         self._response_seconds = deque([0.0], maxlen=3)
 
     async def read_local(
@@ -194,7 +197,7 @@ class EtcdClient:
         etcd does not resend a proposal that it forwarded to a dead leader, so further attempts start at a
         short interval. Earlier attempts keep running, so that a slow cluster still answers one of them.
         Retries must not feed an overload (journal/cpu-starvation.md): the interval follows the recent
-        response times, and no attempt is cancelled, which would cost another TLS handshake.
+        response times, and an unanswered attempt is repeated only if the member has lost its leader since.
         """
         body = msgspec.json.encode(request)
         interval_seconds = max(_RETRY_INTERVAL_SECONDS, 3 * min(self._response_seconds))
@@ -217,21 +220,49 @@ class EtcdClient:
                     first_response.set_exception(error)
             else:
                 self._response_seconds.append(loop.time() - start_time)
+                self._raft_term = response.header.raft_term
                 if not first_response.done():
                     first_response.set_result(response)
 
-        deadline = loop.time() + timeout_seconds
+        async def start_attempts() -> None:
+            raft_term, may_be_lost = self._raft_term, False
+            attempt = self._start_request(run_attempt())
+            while True:
+                await asyncio.sleep(interval_seconds)
+                if not attempt.done():
+                    may_be_lost |= await self._fetch_leader_term() != raft_term
+                if (may_be_lost or attempt.done()) and not first_response.done():
+                    attempt = self._start_request(run_attempt())
+
+        retry_task = loop.create_task(start_attempts())
         try:
-            while (remaining_seconds := deadline - loop.time()) > 0:
-                attempt = loop.create_task(run_attempt())
-                self._attempts.add(attempt)
-                attempt.add_done_callback(self._attempts.discard)
-                await asyncio.wait([first_response], timeout=min(interval_seconds, remaining_seconds))
-                if first_response.done():
-                    return first_response.result()
+            await asyncio.wait([first_response], timeout=timeout_seconds)
+            if first_response.done():
+                return first_response.result()
         finally:
+            retry_task.cancel()
             first_response.cancel()  # the attempts that still run have no caller to report to
         raise NoQuorumError(f"no quorum within timeout_seconds={timeout_seconds}: {last_error}")
+
+    def _start_request(self, request: Coroutine[Any, Any, Response]) -> asyncio.Task[Response]:
+        task = asyncio.create_task(request)
+        self._requests.add(task)
+        task.add_done_callback(self._requests.discard)
+        return task
+
+    async def _fetch_leader_term(self) -> int | None:
+        """Return the member's Raft term, or None if it has no leader. Concurrent calls share a request."""
+
+        async def fetch_term() -> int | None:
+            try:
+                status = await self.get_status(_ATTEMPT_TIMEOUT_SECONDS)
+            except EtcdError:
+                return None
+            return status.header.raft_term if status.leader else None
+
+        if self._status_request is None or self._status_request.done():
+            self._status_request = self._start_request(fetch_term())
+        return await asyncio.shield(self._status_request)
 
     async def watch_key(self, key: bytes) -> AsyncIterator[None]:
         """Yield when the watch starts and after each later change of `key`, until the connection ends."""
@@ -245,8 +276,8 @@ class EtcdClient:
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdError(f"{self.url}/v3/watch: {error!r}") from error
 
-    async def get_status(self) -> MemberStatus:
-        return await self.call("maintenance/status", {}, MemberStatus)
+    async def get_status(self, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> MemberStatus:
+        return await self.call("maintenance/status", {}, MemberStatus, timeout_seconds)
 
     async def list_members(self) -> list[MemberRecord]:
         """Return the membership that this member has applied."""
