@@ -29,6 +29,7 @@ from fleetgrad.server.supervisor.log_file import get_log_path, limit_log_size
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.reports import REPORT_PATH, get_job_problem_path, read_job_problem
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
+from fleetgrad.server.supervisor.systemd import notify_systemd
 from fleetgrad.server.supervisor.tcp_reset import create_expiring_socket
 from fleetgrad.storage.archive_schema import check_archive_format
 from fleetgrad.storage.etcd_binary import find_etcd_binary
@@ -62,6 +63,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
     config = load_replica_config(config_path)
     configure_logging(config.name, "supervisor")
     os.umask(0o077)
+    notify_socket_path = os.environ.pop("NOTIFY_SOCKET", "")  # etcd would send notifications of its own
     binary = await find_etcd_binary(config.listen_host)
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -104,6 +106,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                     task_group.create_task(services.run(lambda: member.report.archive)),
                     task_group.create_task(disk_probe.sample_latency()),
                     task_group.create_task(limit_log_size(get_log_path(config_path))),
+                    task_group.create_task(notify_systemd(notify_socket_path)),
                 ]
                 await stop_requested.wait()
                 for task in tasks:
