@@ -9,6 +9,7 @@ from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.entries import Device, Enrolment, Genesis
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.rounds import compute_round
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.policy.quantizer import encode_gradient
@@ -20,6 +21,7 @@ from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
 
 SERVER_PRIVATE_KEY = bytes(range(32))
+SLOTS = SlotAssigner(SERVER_PRIVATE_KEY)
 SPEC = PolicySpec(3, 1, "continuous", (200,), seed=0, block_count=4, lattice_step=0.01, gradient_bits=4)
 OUTLIER_VALUE = 1000.0
 
@@ -75,7 +77,7 @@ class Coordinator:
     def close_round(self, candidates=None):
         self.now += self.state.config.round_seconds
         candidates = self.list_candidates() if candidates is None else candidates
-        return self.commit(compute_round(self.archive, self.learner, candidates).body)
+        return self.commit(compute_round(self.archive, self.learner, candidates, slots=SLOTS).body)
 
     def commit_versions(self, count):
         for _ in range(count):

@@ -14,7 +14,7 @@ from fleetgrad.coordinator.state import create_entry
 from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES, validate_entry
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.virtual import commit_local_round
-from tests.coordinator.harness import Coordinator, ThresholdLearner
+from tests.coordinator.harness import SLOTS, Coordinator, ThresholdLearner
 
 
 class ModifiedLearner(ThresholdLearner):
@@ -37,7 +37,7 @@ def coordinator():
 
 
 def commit_round(coordinator, learner):
-    return commit_local_round(coordinator.archive, learner, coordinator.list_candidates(), 0.0)
+    return commit_local_round(coordinator.archive, learner, SLOTS, coordinator.list_candidates(), 0.0)
 
 
 def list_rollbacks(archive):
@@ -101,7 +101,7 @@ def test_step_that_makes_an_invalid_entry_pauses_the_round(coordinator, changes)
 def test_automatic_rollback_commits_once_and_pauses_its_round(coordinator, append_count_before_failover):
     archive = coordinator.archive
     learner = ModifiedLearner(rollback_version=2, pause_reason="return_fell: 3", optimizer_state=b"cooldown")
-    machine = commit.commit_round(archive, learner)
+    machine = commit.commit_round(archive, learner, SLOTS)
     next(machine)
     machine.send(coordinator.list_candidates())
     for _ in range(append_count_before_failover):

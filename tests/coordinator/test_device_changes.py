@@ -6,7 +6,7 @@ from fleetgrad.coordinator.commit import ClockReading, ReadClock, commit_round, 
 from fleetgrad.coordinator.entries import Enrolment, Quarantine
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Reply
-from tests.coordinator.harness import Client, Coordinator
+from tests.coordinator.harness import SLOTS, Client, Coordinator
 
 
 def submit_from_all_clients(coordinator):
@@ -33,7 +33,7 @@ def test_submissions_under_a_replaced_key_are_not_applied_and_do_not_block_the_n
 def test_computed_round_is_not_appended_after_a_rotation_of_one_of_its_keys():
     coordinator = Coordinator()
     submit_from_all_clients(coordinator)
-    commit = commit_round(coordinator.archive, coordinator.learner)
+    commit = commit_round(coordinator.archive, coordinator.learner, SLOTS)
     resume_commit(commit, None)
     assert isinstance(resume_commit(commit, coordinator.list_candidates()), ReadClock)
     coordinator.commit(Enrolment([Client(coordinator, "device-0", key_seed="new").device]))

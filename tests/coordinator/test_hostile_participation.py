@@ -9,7 +9,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment, OperatorPause
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.population import read_forecast
-from fleetgrad.coordinator.slots import SlotAssigner
+from fleetgrad.coordinator.slots import SlotAssigner, list_windows
 from fleetgrad.protocol.messages import OutcomeCode
 from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
 
@@ -64,6 +64,11 @@ class Fleet:
             self.pending_hostile.clear()
         return body.step is not None
 
+    def list_hostile_agents_of_next_window(self, slot_offset):
+        _, window = list_windows(self.coordinator.state.window, [WINDOW_ROUNDS], 2)
+        slot_round = window.first_round + slot_offset
+        return [index for index in HOSTILE_AGENTS if self._slots.draw_slot_round(index, window) == slot_round]
+
     def run_steady_rounds(self, round_count):
         """The same hostile devices use all their slots. Return the count of versions."""
         agents = HOSTILE_AGENTS[:MAX_ACTIVE_HOSTILE_COUNT]
@@ -100,6 +105,47 @@ def test_adversaries_cannot_fill_a_round_of_a_fleet_that_was_cut_off(fleet):
     fleet.honest_agents = HONEST_AGENTS[:400]
     for index in range(8 * WINDOW_ROUNDS):
         fleet.run_round(100 if index > WINDOW_ROUNDS and index % WINDOW_ROUNDS == 3 else 0)
+    assert fleet.violation_count == 0
+
+
+def test_chosen_slots_stay_within_the_bound_directly_after_the_fleet_shrinks(fleet):
+    fleet.honest_agents = HONEST_AGENTS[:400]
+    fleet.run_round(100)
+    assert fleet.violation_count == 0
+
+
+@pytest.mark.parametrize(("honest_count", "cut_off_offset"), [(400, 8), (600, 8), (900, 8), (500, 5)])
+def test_adversaries_that_were_active_before_a_cut_off_stay_within_the_bound(
+    fleet, honest_count, cut_off_offset
+):
+    agents = fleet.list_hostile_agents_of_next_window(0)[: honest_count // 4]
+    for offset in range(WINDOW_ROUNDS + 1):
+        if offset == cut_off_offset:
+            fleet.honest_agents = HONEST_AGENTS[:honest_count]
+        fleet.run_round(len(agents), agents)
+    version_count = sum(fleet.run_round(0) for _ in range(WINDOW_ROUNDS - 1))
+    assert fleet.violation_count == 0
+    assert version_count > 0 or honest_count < 600
+
+
+@pytest.mark.parametrize("outage_rounds", [3 * WINDOW_ROUNDS, 70 * WINDOW_ROUNDS])
+def test_adversaries_cannot_replace_the_agents_that_do_not_return_from_an_outage(fleet, outage_rounds):
+    for _ in range(outage_rounds):
+        fleet.coordinator.close_round([])
+    fleet.honest_agents = HONEST_AGENTS[:400]
+    fleet.run_round(100)
+    assert fleet.violation_count == 0
+    fleet.honest_agents = HONEST_AGENTS
+    assert fleet.run_steady_rounds(2 * WINDOW_ROUNDS - 1) >= 5
+    assert fleet.run_steady_rounds(WINDOW_ROUNDS) == WINDOW_ROUNDS
+
+
+def test_hostile_rows_of_two_windows_stay_within_the_bound_after_a_cut_off(fleet):
+    for _ in range(WINDOW_ROUNDS - 2):
+        fleet.run_round(0)
+    fleet.honest_agents = HONEST_AGENTS[:300]
+    for hostile_count in [200, 100, 75] + [0] * WINDOW_ROUNDS:
+        fleet.run_round(hostile_count)
     assert fleet.violation_count == 0
 
 
@@ -145,7 +191,10 @@ def test_every_round_commits_after_a_long_pause_of_a_steady_fleet(fleet):
 
 def test_pause_at_the_end_of_each_window_does_not_freeze_the_reference_rounds(fleet):
     for _ in range(2):
-        has_committed = [fleet.run_round(count) for count in [0] * (WINDOW_ROUNDS - 2) + [200, 0]]
+        agents = fleet.list_hostile_agents_of_next_window(WINDOW_ROUNDS - 2)[:200]
+        for _ in range(WINDOW_ROUNDS):
+            fleet.run_round(len(agents), agents)
+        has_committed = [fleet.run_round(count, agents) for count in [0] * (WINDOW_ROUNDS - 2) + [200, 0]]
         assert not has_committed[-2]
         forecast = read_forecast(fleet.coordinator.archive)
         assert forecast.reference_rounds[1] == fleet.coordinator.state.round_index

@@ -73,10 +73,10 @@ def check_lag_only_on_arrival(monkeypatch):
             return Outcome(submission.sequence, OutcomeCode.STALE)
         return accept_submission(gateway, session, submission, *arguments)
 
-    def select_at_any_lag(archive, candidates):
+    def select_at_any_lag(archive, candidates, slots):
         state = archive.state
         archive.state = replace(state, min_base_version=0)
-        selection = select_candidates(archive, candidates)
+        selection = select_candidates(archive, candidates, slots)
         archive.state = state
         return selection
 

@@ -11,7 +11,6 @@ from fleetgrad.learning.defence.monitor import CONFIDENCE, check_version
 from fleetgrad.learning.margin import check_job_margin
 from fleetgrad.learning.optimizer.state import OptimizerState
 from fleetgrad.simulation.runner import simulate_scenario
-from tests.coordinator import test_hostile_participation as participation
 from tests.learning.harness import Fleet, TrackingTask
 
 INVENTORY_PATH = Path(__file__).parents[2] / "scenarios" / "inventory.toml"
@@ -21,7 +20,6 @@ REDUCED_SIZE = [
     "fleet.enrolled_count=250",
     "coordinator.min_window_rounds=2",
 ]
-steady_fleet = participation.fleet
 
 
 def compute_inventory_gain(attack):
@@ -37,15 +35,6 @@ def compute_inventory_gain(attack):
 )
 def test_inventory_keeps_the_margin():
     assert compute_inventory_gain("graded_descent") / compute_inventory_gain("none") >= 0.95
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="learning-1: the surplus assumes the last window's honest rows"
-)
-def test_chosen_slots_stay_within_the_bound_directly_after_the_fleet_shrinks(steady_fleet):
-    steady_fleet.honest_agents = participation.HONEST_AGENTS[:400]
-    steady_fleet.run_round(100)
-    assert steady_fleet.violation_count == 0
 
 
 @pytest.mark.xfail(
@@ -76,21 +65,6 @@ def test_job_without_the_margin_rolls_back_a_takeover_that_removes_its_gain():
 def test_job_without_the_margin_does_not_roll_back_honest_training():
     fleet = Fleet(TrackingTask(simulator_gain=0.1), requires_margin=False)
     assert all(fleet.train_policy(1).rollback_version is None for _ in range(40))
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="margin-4: the default window is too long for the surplus bound",
-)
-def test_small_honest_fleet_rarely_pauses():
-    overrides = ["hours=1", "fleet.attack=none", "fleet.online_count=400", "fleet.enrolled_count=2666"]
-    overrides += ["policy={hidden_sizes=[4], block_count=1}", "learning.algorithm=unfiltered"]
-    scenario = load_scenario(
-        INVENTORY_PATH.with_name("valve.toml"), [*overrides, "evaluation.episode_count=8"]
-    )
-    assert sum(simulate_scenario(scenario, 1).report.paused_rounds.values()) <= 12  # of 120 rounds
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="margin-3: `unfiltered` only warns")

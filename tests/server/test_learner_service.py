@@ -21,7 +21,14 @@ from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH
 from fleetgrad.server.learner import candidates, service
 from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.worker import StepError, StepWorker
-from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Client, Coordinator, ThresholdLearner
+from tests.coordinator.harness import (
+    OUTLIER_VALUE,
+    SERVER_PRIVATE_KEY,
+    SLOTS,
+    Client,
+    Coordinator,
+    ThresholdLearner,
+)
 from tests.server.harness import MemoryLog, await_condition, find_free_port, run_in_background
 
 
@@ -58,7 +65,7 @@ class Replica:
         self._follower = ArchiveFollower(path)
         self.mirror = PendingMirror(self._follower.archive, SERVER_PRIVATE_KEY)
         self._service = service.LearnerService(
-            self._follower, self.log, self, self.mirror, StepWorker(path, self.learner)
+            self._follower, self.log, self, self.mirror, StepWorker(path, self.learner, SLOTS)
         )
 
     async def collect_candidates(self, state, suspected_urls):
@@ -388,7 +395,7 @@ def test_standby_prepares_every_step_that_takes_under_half_a_round(tmp_path):
 
 def test_one_long_preparation_does_not_raise_the_estimate_but_two_do(tmp_path):
     coordinator, learner = Coordinator(path=tmp_path / "archive"), CountingLearner()
-    worker = StepWorker(tmp_path / "archive", learner)
+    worker = StepWorker(tmp_path / "archive", learner, SLOTS)
 
     async def measure_preparation(round_index, seconds):
         learner.prepare_step = lambda _: time.sleep(seconds)

@@ -2,6 +2,7 @@
 
 import random
 from itertools import takewhile
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -72,3 +73,13 @@ def test_only_the_loss_of_a_majority_of_replicas_pauses_rounds(replica_indexes, 
     assert {index for index, point in enumerate(progress) if point.pause_reason} == paused_rounds
     assert report.committed_round_fraction == pytest.approx(1 - len(paused_rounds) / 30)
     assert report.rounds_over_adversary_bound == 0
+
+
+@pytest.mark.slow
+def test_small_honest_fleet_rarely_pauses():
+    overrides = ["hours=1", "fleet.attack=none", "fleet.online_count=400", "fleet.enrolled_count=2666"]
+    overrides += ["policy={hidden_sizes=[4], block_count=1}", "learning.algorithm=unfiltered"]
+    scenario = load_scenario(
+        Path(__file__).parents[2] / "scenarios" / "valve.toml", [*overrides, "evaluation.episode_count=8"]
+    )
+    assert sum(simulate_scenario(scenario, 1).report.paused_rounds.values()) <= 12  # of 120 rounds

@@ -22,6 +22,10 @@ Duration = Annotated[float, Meta(ge=0)]
 MAX_HOURS = 100_000
 SIMULATED_REPLICA_COUNT = 3
 _MIN_ROUND_SIZE = 48
+_MIN_SURPLUS_ROUND_SIZE, _MAX_ENROLLED_RATIO = 150, 1.25
+"""Above this ratio of enrolled to online devices, smaller rounds often pause for a random surplus of rows."""
+_MIN_SURPLUS_WINDOW_ROUNDS = 2
+"""A fifth of such a window's rows is a minority even if all of it is in one round."""
 
 
 class JobConfig(Section, frozen=True):
@@ -137,6 +141,9 @@ def _choose_coordinator_defaults(scenario: Scenario) -> dict[str, int]:
     """Scale the coordinator's settings down for a small fleet, so that its rounds have enough rows."""
     defaults, online_count = CoordinatorConfig(), scenario.fleet.online_count
     window_rounds = min(max(online_count // _MIN_ROUND_SIZE, 1), defaults.min_window_rounds)
+    if scenario.fleet.enrolled_count > _MAX_ENROLLED_RATIO * online_count:
+        max_rounds = max(online_count // _MIN_SURPLUS_ROUND_SIZE, _MIN_SURPLUS_WINDOW_ROUNDS)
+        window_rounds = min(window_rounds, max_rounds)
     return {
         "min_active_agents": online_count,
         "min_window_rounds": window_rounds,

@@ -27,37 +27,45 @@ def compute_sampling_bound(config: CoordinatorConfig, adversary_count: int, prob
     )
 
 
+def compute_min_honest_slots(config: CoordinatorConfig, agent_count: int, slot_probability: float) -> int:
+    """Return how many honest agents among `agent_count` have a slot, but for `bound_failure_probability`."""
+    honest_count = math.ceil((1 - config.max_adversary_fraction) * agent_count - 1e-9)
+    return honest_count - compute_sampling_bound(config, honest_count, 1 - slot_probability)
+
+
 def compute_surplus_bound(
-    config: CoordinatorConfig, span: SlotSpan, row_count: int, active_count: int
+    config: CoordinatorConfig, span: SlotSpan, row_count: int, min_honest_rows: int, missing_count: int
 ) -> int:
     """Return how many of `row_count` rows remain if the honest agents supply as few as is plausible.
 
     Slots are announced, so adversaries can choose to be active with the devices that have a slot in `span`.
-    Honest agents have at least their share of `active_count`, and of the fleet that the adversaries imply.
+    Honest agents supply at least `min_honest_rows`, and their share of the fleet that the adversaries imply.
+    That fleet includes those that left after a row earlier in the window, as `missing_count` rows show.
     """
     fraction, slot_probability = config.max_adversary_fraction, span.slot_probability
     if fraction == 0:
         return 0
     # Other adversaries can be active in each window.
-    window_count = sum(window.last_round >= span.first_round for window in span.windows)
+    windows = [window for window in span.windows if window.last_round >= span.first_round]
+    elapsed_fraction = max(span.first_round - windows[0].first_round, 0) / windows[0].round_count
+    departed_count = round(missing_count * elapsed_fraction / len(windows))
 
     def is_implausible(adversary_count: int) -> bool:
-        honest_count = int((1 - fraction) * max(active_count, adversary_count / window_count / fraction))
-        honest_row_count = min(row_count - adversary_count, honest_count)
+        honest_count = int((1 - fraction) * (adversary_count / len(windows) / fraction))
+        honest_row_count = min(row_count - adversary_count + departed_count, honest_count)
         return bool(
             bdtr(honest_row_count, honest_count, slot_probability) <= config.bound_failure_probability
         )
 
-    return bisect.bisect_left(range(1, row_count + 1), True, key=is_implausible)
+    return bisect.bisect_left(range(1, row_count - min_honest_rows + 1), True, key=is_implausible)
 
 
 def compute_full_span_surplus_bound(
-    config: CoordinatorConfig, row_count: int, active_count: int, carried_bound: int
+    config: CoordinatorConfig, row_count: int, min_honest_rows: int, carried_bound: int
 ) -> int:
     """Return the surplus if every agent has a slot, and earlier windows left `carried_bound` hostile rows."""
-    fraction = config.max_adversary_fraction
-    max_count = carried_bound + fraction * (row_count - carried_bound)
-    return max(math.floor(min(max_count, row_count - (1 - fraction) * active_count) + 1e-9), 0)
+    max_count = carried_bound + config.max_adversary_fraction * (row_count - carried_bound)
+    return max(min(math.floor(max_count + 1e-9), row_count - min_honest_rows), 0)
 
 
 def compute_required_count(config: CoordinatorConfig, adversary_bound: int) -> int:

@@ -19,6 +19,7 @@ from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import RoundResult, compute_round, remove_replaced_keys
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext, StepResult
@@ -98,7 +99,7 @@ class PausingLearner:
 
 
 def commit_round(
-    committed: CommittedState, learner: Learner, early_rows: EarlyRows | None = None
+    committed: CommittedState, learner: Learner, slots: SlotAssigner, early_rows: EarlyRows | None = None
 ) -> RoundCommit:
     """End with the committed round, or with None if this attempt is obsolete or the round stays open."""
     pulled = committed.state
@@ -108,12 +109,12 @@ def commit_round(
             return None
     if not _has_same_candidates(pulled, committed.state):
         return None
-    parent, result = committed.state, compute_round(committed, learner, candidates, early_rows)
+    parent, result = committed.state, compute_round(committed, learner, candidates, early_rows, slots)
     if result.has_too_few_rows and (late_candidates := (yield PullLateCandidates(pulled))):
         if not _has_same_candidates(pulled, committed.state):
             return None
         candidates = candidates + late_candidates
-        parent, result = committed.state, compute_round(committed, learner, candidates, early_rows)
+        parent, result = committed.state, compute_round(committed, learner, candidates, early_rows, slots)
     if result.has_too_few_rows and result.step_result is None and (yield WaitForRows(pulled)):
         return None
     try:
@@ -121,7 +122,7 @@ def commit_round(
     except ChainError as error:
         if not _has_same_candidates(pulled, committed.state):
             return None
-        result = compute_round(committed, PausingLearner(f"invalid entry: {error}"), candidates)
+        result = compute_round(committed, PausingLearner(f"invalid entry: {error}"), candidates, slots=slots)
     return (yield from _append_result(committed, committed.state.head_index, result, candidates))
 
 

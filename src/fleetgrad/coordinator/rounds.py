@@ -12,6 +12,7 @@ import numpy as np
 from fleetgrad.coordinator.adversary_bound import (
     compute_adversary_bound,
     compute_full_span_surplus_bound,
+    compute_min_honest_slots,
     compute_min_row_count,
     compute_required_count,
     compute_sampling_bound,
@@ -21,6 +22,7 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
 from fleetgrad.coordinator.early_rows import EarlyRows, RowValues
 from fleetgrad.coordinator.entries import Forecast, Round, Step
+from fleetgrad.coordinator.expected_agents import ExpectedAgents, find_expected_agents
 from fleetgrad.coordinator.manifest import encode_manifest
 from fleetgrad.coordinator.pauses import get_lasting_pause_reason
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate
@@ -30,6 +32,7 @@ from fleetgrad.coordinator.population import (
     find_agents_in_rounds,
     read_forecast,
 )
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
 from fleetgrad.policy.quantizer import decode_gradients
@@ -51,7 +54,7 @@ class Selection:
     stale: list[Candidate]
     """Refused without the learner. It includes the submissions of quarantined agents."""
     excess: list[Candidate]
-    """Usable submissions that are left out, so that agents who stay online cannot dominate a small fleet."""
+    """Usable submissions that are left out, so that a group that may be adversarial cannot dominate the round."""
     adversary_bound: int
     participation: float
     """The rows, as a fraction of the slots that the population is expected to have."""
@@ -95,10 +98,13 @@ def _limit_remaining_agents(
     if 2 * remaining_bound < len(rows) or not has_other_agents:
         return replace(selection, adversary_bound=max(bound, min(remaining_bound, (len(rows) - 1) // 2)))
     excess_count = min(len(remaining_rows) - bound, len(rows) - compute_min_row_count(state.config, bound))
-    excess = _sample_rows(remaining_rows, max(excess_count, 0))
+    return _exclude_rows(selection, _sample_rows(remaining_rows, max(excess_count, 0)))
+
+
+def _exclude_rows(selection: Selection, excess: list[Candidate]) -> Selection:
     excess_agents = {row.agent_index for row in excess}
     kept_rows = [row for row in selection.rows if row.agent_index not in excess_agents]
-    return replace(selection, rows=kept_rows, excess=excess)
+    return replace(selection, rows=kept_rows, excess=selection.excess + excess)
 
 
 def _sample_rows(rows: list[Candidate], count: int) -> list[Candidate]:
@@ -108,7 +114,7 @@ def _sample_rows(rows: list[Candidate], count: int) -> list[Candidate]:
 
 
 def _compute_accumulated_bound(
-    committed: CommittedState, population: int, row_count: int, active_count: int
+    committed: CommittedState, population: int, row_count: int, min_honest_rows: int
 ) -> int:
     """Once a pause has opened every slot, each of its windows may have added other adversaries' rows."""
     state = committed.state
@@ -116,22 +122,37 @@ def _compute_accumulated_bound(
         return 0
     carried = next(committed.iterate_rounds(state.window.first_round - 1))
     carried_bound = min(carried.adversary_bound, carried.row_count)
-    bound = compute_full_span_surplus_bound(state.config, row_count, active_count, carried_bound)
+    bound = compute_full_span_surplus_bound(state.config, row_count, min_honest_rows, carried_bound)
     # A majority discards the rows. That requires more of them than a pause for too few rows accumulates,
-    # so that neither adversaries nor slow agents can repeat it.
-    return bound if carried.row_count > population else min(bound, max(row_count - 1, 0) // 2)
+    # so that neither adversaries nor slow agents can repeat it. Nor can they repeat a pause that began within
+    # a window, because the discard ends it with a window.
+    may_discard = carried.row_count > population or state.first_open_round > state.windows[0].first_round
+    return bound if may_discard else min(bound, max(row_count - 1, 0) // 2)
 
 
-def _compute_chosen_slot_bound(committed: CommittedState, forecast: Forecast, row_count: int) -> int:
+def _compute_chosen_slot_bound(
+    committed: CommittedState, population: int, row_count: int, min_honest_rows: int, missing_count: int
+) -> int:
     """Cover adversaries that choose their active devices, from their share of the enrolled ones, by slot."""
     config, span = committed.state.config, committed.state.slot_span
-    active_count = forecast.recent_active_count or forecast.population
     return min(
-        compute_surplus_bound(config, span, row_count, active_count)
+        compute_surplus_bound(config, span, row_count, min_honest_rows, missing_count)
         if span.slot_probability < 1
-        else _compute_accumulated_bound(committed, forecast.population, row_count, active_count),
+        else _compute_accumulated_bound(committed, population, row_count, min_honest_rows),
         compute_adversary_bound(config, committed.count_enrolled_agents(), span.slot_probability),
     )
+
+
+def _limit_unexpected_agents(
+    selection: Selection, expected: ExpectedAgents, min_honest_rows: int
+) -> Selection:
+    """Leave out just enough rows of other agents to make `min_honest_rows` a majority, if that is possible."""
+    other_rows = [row for row in selection.rows if row.agent_index not in expected.agent_indexes]
+    expected_row_count, kept_count = len(selection.rows) - len(other_rows), 2 * min_honest_rows - 1
+    if not min_honest_rows <= expected_row_count <= kept_count:
+        return selection
+    selection = _exclude_rows(selection, _sample_rows(other_rows, len(selection.rows) - kept_count))
+    return replace(selection, adversary_bound=kept_count - min_honest_rows)
 
 
 def remove_replaced_keys(committed: CommittedState, candidates: list[Candidate]) -> list[Candidate]:
@@ -140,8 +161,13 @@ def remove_replaced_keys(committed: CommittedState, candidates: list[Candidate])
     return [c for c in candidates if not c.public_key or c.public_key == public_keys.get(c.agent_index)]
 
 
-def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]) -> Selection:
-    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent."""
+def select_candidates(
+    committed: CommittedState, candidates: Iterable[Candidate], slots: SlotAssigner | None = None
+) -> Selection:
+    """Reduce what the gateways hold to undecided keys, with one digest per key and one row per agent.
+
+    Without `slots`, the adversary bound assumes that every recently active agent has used its slot.
+    """
     state = committed.state
     by_key = {(c.agent_index, c.sequence): c for c in remove_replaced_keys(committed, list(candidates))}
     keys = sorted(by_key)  # in order, the index lookups touch each page once
@@ -172,18 +198,27 @@ def select_candidates(committed: CommittedState, candidates: Iterable[Candidate]
     population = max(forecast.population, round(len(rows) / slot_probability))
     participation = len(rows) / (population * slot_probability)
     row_list = list(rows.values())
-    chosen_slot_bound = _compute_chosen_slot_bound(committed, forecast, len(rows))
+    active_count = forecast.recent_active_count or forecast.population
+    expected = find_expected_agents(committed, slots, active_count) if slots else ExpectedAgents(active_count)
+    missing_count = len(expected.agent_indexes.difference(rows))  # all of them may be honest
+    honest_slot_count = compute_min_honest_slots(state.config, expected.active_count, slot_probability)
+    min_honest_rows = max(honest_slot_count - missing_count, 0)
+    chosen_slot_bound = _compute_chosen_slot_bound(
+        committed, forecast.population, len(rows), min_honest_rows, missing_count
+    )
     if len(row_list) > MAX_ROWS_PER_ROUND:
         sampled_fraction = MAX_ROWS_PER_ROUND / len(row_list)
         slot_probability *= sampled_fraction
         chosen_slot_bound = compute_sampling_bound(state.config, chosen_slot_bound, sampled_fraction)
         row_list = _sample_rows(row_list, MAX_ROWS_PER_ROUND)
-    adversary_bound = max(
-        compute_adversary_bound(state.config, population, slot_probability), chosen_slot_bound
-    )
+    random_slot_bound = compute_adversary_bound(state.config, population, slot_probability)
+    adversary_bound = max(random_slot_bound, chosen_slot_bound)
     selection = Selection(row_list, stale[:MAX_STALE_PER_ROUND], [], adversary_bound, participation)
     if state.slot_span.slot_probability == 1 and 0 < len(row_list) <= 2 * chosen_slot_bound:
         return replace(selection, requires_new_rows=True)
+    lacks_majority = 2 * min_honest_rows <= len(rows) <= min(2 * chosen_slot_bound, MAX_ROWS_PER_ROUND)
+    if lacks_majority and 2 * min_honest_rows > compute_min_row_count(state.config, random_slot_bound):
+        selection = _limit_unexpected_agents(selection, expected, min_honest_rows)
     if population >= state.config.min_active_agents:
         return selection
     limit_rows = partial(_limit_remaining_agents, committed, forecast, selection, slot_probability)
@@ -209,10 +244,13 @@ def create_gradient_batch(
 
 
 def prepare_early_rows(
-    committed: CommittedState, learner: IncrementalLearner, candidates: Iterable[Candidate]
+    committed: CommittedState,
+    learner: IncrementalLearner,
+    candidates: Iterable[Candidate],
+    slots: SlotAssigner | None = None,
 ) -> EarlyRows | None:
     """Do the per-row work of `compute_round` for the `candidates` that have arrived so far."""
-    state, rows = committed.state, select_candidates(committed, candidates).rows
+    state, rows = committed.state, select_candidates(committed, candidates, slots).rows
     if not rows or get_lasting_pause_reason(state):
         return None
     space = learner.prepare_rows(create_step_context(committed), np.array([row.base_version for row in rows]))
@@ -267,13 +305,14 @@ def compute_round(
     learner: Learner,
     candidates: Iterable[Candidate],
     early_rows: EarlyRows | None = None,
+    slots: SlotAssigner | None = None,
 ) -> RoundResult:
     """Compute the entry body that closes the open round. It is valid only directly after `committed.state`.
 
     The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
     """
     state = committed.state
-    selection = select_candidates(committed, candidates)
+    selection = select_candidates(committed, candidates, slots)
     quarantined = committed.list_quarantined()
     decisions = [
         (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else candidate.refusal_code)

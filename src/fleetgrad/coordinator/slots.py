@@ -105,6 +105,9 @@ class SlotAssigner:
         slot_rounds = [w.first_round + word % w.round_count for w, word in zip(windows, words, strict=True)]
         return slot_rounds[1:] if slot_rounds[0] < round_index else slot_rounds[:-1]
 
+    def draw_slot_round(self, agent_index: int, window: Window) -> int:
+        return window.first_round + self._draw_words(agent_index, window.index, 1)[0] % window.round_count
+
     def has_slot(self, agent_index: int, span: SlotSpan) -> bool:
         words = self._draw_words(agent_index, span.windows[0].index, len(span.windows))
         for window, word in zip(span.windows, words, strict=True):

@@ -26,6 +26,7 @@ from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import create_step_context
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.learning.interface import Learner
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
@@ -56,9 +57,11 @@ def _create_enrolment(trainer: Trainer, provisioning: Provisioning) -> Enrolment
     return Enrolment(provisioning.create_devices(member_indexes, labels))
 
 
-def commit_local_round(archive: Archive, learner: Learner, candidates: list[Candidate], now: float) -> Round:
+def commit_local_round(
+    archive: Archive, learner: Learner, slots: SlotAssigner, candidates: list[Candidate], now: float
+) -> Round:
     """Drive the commit state machine as the only writer of `archive`."""
-    machine = commit.commit_round(archive, learner)
+    machine = commit.commit_round(archive, learner, slots)
     result: object = None
     while True:
         match commit.resume_commit(machine, result):
@@ -100,6 +103,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
     server_private_key = hashlib.blake2b(
         f"simulation {scenario.seed}".encode(), digest_size=KEY_SIZE
     ).digest()
+    slots = SlotAssigner(server_private_key)
     provisioning = Provisioning(
         secret=server_private_key,
         server_public_key=derive_public_key(server_private_key),
@@ -152,7 +156,7 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
                 learner.prepare_step(create_step_context(archive))
                 if not has_quorum(find_failed_replicas(scenario.replica_outages, close_time)):
                     candidates = []
-                body = commit_local_round(archive, learner, candidates, close_time)
+                body = commit_local_round(archive, learner, slots, candidates, close_time)
                 for record in decode_manifest(body.manifest):
                     trainer.record_outcome(record.agent_index - 1, OutcomeCode(record.code).name.lower())
                 version = archive.state.version

@@ -12,6 +12,7 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import EntryBody, Round
 from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.learning.interface import GradientBatch, StepContext, StepResult
 from fleetgrad.protocol.messages import RefusalReason
@@ -20,6 +21,7 @@ from fleetgrad.storage.archive_schema import IN_MEMORY
 from tests.faults.model.world import ROUND_SECONDS, World
 
 SERVER_PRIVATE_KEY = bytes(range(32))
+_SLOTS = SlotAssigner(SERVER_PRIVATE_KEY)
 _TIMEOUT_SECONDS = 5.0
 _ROLLBACKS_PER_FILTERED_ROW = 0.3
 
@@ -112,7 +114,7 @@ class ModelReplica:
         if self.has_quorum:
             self.update_archive(len(self._log))
         reader = _ArchiveReader(self.archive)
-        machine = commit.commit_round(cast(CommittedState, reader), self._learner)
+        machine = commit.commit_round(cast(CommittedState, reader), self._learner, _SLOTS)
         _CommitDriver(self._world, self, replicas, reader, machine).resume_commit(None)
 
     def list_candidates(self, state: State) -> list[Candidate]:

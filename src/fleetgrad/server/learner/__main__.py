@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
@@ -44,7 +45,7 @@ async def serve_learner(config: ReplicaConfig) -> None:
     mirror = PendingMirror(follower.archive, server_private_key)
     gateway_urls = [replica.format_url(port) for replica in config.peers for port in replica.gateway_ports]
     gateway_urls += map(config.format_local_url, config.address.gateway_ports)
-    worker = StepWorker(config.archive_path, learner)
+    worker = StepWorker(config.archive_path, learner, SlotAssigner(server_private_key))
 
     def create_heartbeat() -> Heartbeat:
         return Heartbeat(get_step_timeout_seconds(follower.state), worker.describe_failure(follower.state))

@@ -115,7 +115,8 @@ class LearnerService:
         except StepTimeoutError as error:
             # Operators and agents learn the cause from a paused round, which another thread commits.
             await self._close_round(
-                election, StepWorker(self._worker.archive_path, PausingLearner(str(error)))
+                election,
+                StepWorker(self._worker.archive_path, PausingLearner(str(error)), self._worker.slots),
             )
             raise
 

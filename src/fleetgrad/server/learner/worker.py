@@ -14,6 +14,7 @@ from fleetgrad.coordinator.early_rows import EarlyRows
 from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.rounds import create_step_context, prepare_early_rows
+from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
@@ -77,8 +78,8 @@ class _GuardedLearner:
 
 
 class StepWorker:
-    def __init__(self, archive_path: Path, learner: Learner) -> None:
-        self.archive_path = archive_path
+    def __init__(self, archive_path: Path, learner: Learner, slots: SlotAssigner) -> None:
+        self.archive_path, self.slots = archive_path, slots
         self._archive = open_replica_archive(archive_path)
         self._learner = _GuardedLearner(learner)
         self._incremental_learner = learner if isinstance(learner, IncrementalLearner) else None
@@ -132,10 +133,12 @@ class StepWorker:
         self._archive.refresh_state()
         if self._incremental_learner:
             with _log_preparation_failure(self._archive.state.version):
-                self._early_rows = prepare_early_rows(self._archive, self._incremental_learner, candidates)
+                self._early_rows = prepare_early_rows(
+                    self._archive, self._incremental_learner, candidates, self.slots
+                )
 
     def create_commit(self) -> RoundCommit:
-        return commit_round(self._archive, self._learner, self._early_rows)
+        return commit_round(self._archive, self._learner, self.slots, self._early_rows)
 
     async def resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         """Run `commit` to its next action, on the archive's latest state."""
