@@ -106,10 +106,12 @@ class _Schedule:
         for index, client in enumerate(self._honest):
             client.start_agent(has_disk=index < 2, has_icmp_errors=has_icmp_errors)
 
-    def _interrupt_component(self, component: object, attribute: str, faulty_value: bool) -> None:
+    def _interrupt_component(
+        self, component: object, attribute: str, faulty_value: bool, duration_seconds: float | None = None
+    ) -> None:
         setattr(component, attribute, faulty_value)
         heal = partial(setattr, component, attribute, not faulty_value)
-        self._world.call_after(self._world.rng.uniform(1, 3 * ROUND_SECONDS), heal)
+        self._world.call_after(duration_seconds or self._world.rng.uniform(1, 3 * ROUND_SECONDS), heal)
         self._healing_actions.append(heal)
 
     def _kill_replica(self, replica: ModelReplica) -> None:
@@ -170,7 +172,17 @@ class _Schedule:
             }
         )
 
+    def _restart_agents_in_long_outage(self) -> None:
+        """A short lease expires in this outage, after the restart."""
+        world = self._world
+        for replica in self._replicas:
+            self._interrupt_component(replica, "has_quorum", False, 4 * ROUND_SECONDS)
+        for client in self._honest:
+            world.call_after(world.rng.uniform(0, 3 * ROUND_SECONDS), client.restart_agent)
+
     def schedule_lease_faults(self, round_count: int) -> None:
+        outage_time = self._world.rng.uniform(0, (round_count - 4) * ROUND_SECONDS)
+        self._world.call_after(outage_time, self._restart_agents_in_long_outage)
         for _ in range(2 * round_count):
             self._world.call_after(
                 self._world.rng.uniform(0, round_count * ROUND_SECONDS), self._inject_lease_fault
