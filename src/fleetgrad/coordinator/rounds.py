@@ -54,7 +54,7 @@ class Selection:
     stale: list[Candidate]
     """Refused without the learner. It includes the submissions of quarantined agents."""
     excess: list[Candidate]
-    """Usable submissions that are left out, so that a group that may be adversarial cannot dominate the round."""
+    """Usable submissions that are left out, so that possible adversaries cannot dominate the round."""
     adversary_bound: int
     participation: float
     """The rows, as a fraction of the slots that the population is expected to have."""
@@ -146,7 +146,7 @@ def _compute_chosen_slot_bound(
 def _limit_unexpected_agents(
     selection: Selection, expected: ExpectedAgents, min_honest_rows: int
 ) -> Selection:
-    """Leave out just enough rows of other agents to make `min_honest_rows` a majority, if that is possible."""
+    """Leave out just enough rows of other agents to make `min_honest_rows` a majority, if possible."""
     other_rows = [row for row in selection.rows if row.agent_index not in expected.agent_indexes]
     expected_row_count, kept_count = len(selection.rows) - len(other_rows), 2 * min_honest_rows - 1
     if not min_honest_rows <= expected_row_count <= kept_count:
