@@ -161,12 +161,13 @@ class Channel:
         error_bytes = get_icmp_error_size(plaintext, self._overhead) + REQUEST_OVERHEAD
         reserved_bytes = max(reserved_bytes, _MAX_COPY_COUNT * error_bytes)
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
-        if self.meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
-            return None
-        restored_bytes = self.meter.sum_restored_reservations(now - _RESTORED_WINDOW_SECONDS)
-        total_reserved_bytes = restored_bytes + self.meter.reserved_bytes + reserved_bytes
-        if restored_bytes and total_reserved_bytes > _MAX_RESTORED_SHARE * byte_limit:
-            return None
+        if not _fits_budget(self.meter, sent_bytes, reserved_bytes, byte_limit, now):
+            # Only a fetch may rely on the wall clock. Its reply confirms or refutes the downtime.
+            if request.fetch is None or is_hedge or not (aged_meter := self.meter.aged_meter):
+                return None
+            aged_meter.reserved_bytes = self.meter.reserved_bytes
+            if not _fits_budget(aged_meter, sent_bytes, reserved_bytes, byte_limit, now):
+                return None
         self._counter = request.counter
         self.meter.record_bytes(sent_bytes, now)
         self._record_burst(request, sent_bytes, now)
@@ -312,12 +313,22 @@ class Channel:
             "meter": self.meter.to_document(now),
         }
 
-    def restore(self, document: Document, now: float) -> None:
+    def restore(self, document: Document, now: float, downtime_seconds: float = 0.0) -> None:
         self._counter = document["counter"] if document["counter"] <= _MAX_RESTORED_COUNTER else 0
         self._cookie = bytes.fromhex(document["cookie"])
         if document["round_trip_seconds"] is not None:
             self.link.record_round_trip(document["round_trip_seconds"])
-        self.meter.restore(document["meter"], now, now + MAX_ROUND_TRIP_SECONDS)
+        self.meter.restore(document["meter"], now, now + MAX_ROUND_TRIP_SECONDS, downtime_seconds)
+
+
+def _fits_budget(
+    meter: ByteMeter, sent_bytes: int, reserved_bytes: int, byte_limit: float, now: float
+) -> bool:
+    if meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
+        return False
+    restored_bytes = meter.sum_restored_reservations(now - _RESTORED_WINDOW_SECONDS)
+    total_reserved_bytes = restored_bytes + meter.reserved_bytes + reserved_bytes
+    return not restored_bytes or total_reserved_bytes <= _MAX_RESTORED_SHARE * byte_limit
 
 
 def get_icmp_error_size(datagram: bytes, overhead: Overhead) -> int:

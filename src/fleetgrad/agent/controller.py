@@ -181,6 +181,11 @@ class Agent:
         self._apply_lease(now)
         return transmissions
 
+    def save_state(self, now: float) -> None:
+        """Call it before an exit. It saves the byte meter's age, and a stop that the store has refused."""
+        self._save_session(now)
+        self.poll(now, is_online=False)
+
     def take_gradient_request(self) -> GradientRequest | None:
         request, self._gradient_request = self._gradient_request, None
         return request
@@ -237,6 +242,8 @@ class Agent:
             return
         self.refusal_reason = None
         self._planner.set_schedule(reply.schedule, sent.sent_time, now)
+        if self._persistence is not None:
+            self._persistence.record_schedule(reply.schedule, now - sent.sent_time, now)
         self._submitter.resume_deferred_slot()
         if sent.request.recovers_sequence:
             self._outbox.recover_sequence(reply.highest_sequence)

@@ -7,6 +7,7 @@ from fleetgrad.agent.store import Document
 
 HOUR_SECONDS = 3600.0
 _BUCKET_SECONDS = 10
+_MIN_DOWNTIME_SECONDS = 1.0
 
 
 class ByteMeter:
@@ -26,6 +27,8 @@ class ByteMeter:
         """A heap of (time, reserved bytes that are released then)."""
         self._restored_reservations: list[tuple[float, int]] = []
         """(time of the last possible reply, bytes) of earlier processes. `_buckets` has them too."""
+        self.aged_meter: ByteMeter | None = None
+        """The same counts, aged by downtime that only the wall clock has shown so far."""
 
     def reserve_until(self, byte_count: int, time: float) -> None:
         self.reserved_bytes += byte_count
@@ -33,6 +36,8 @@ class ByteMeter:
 
     def record_bytes(self, byte_count: int, time: float) -> None:
         self.process_bytes += byte_count
+        if self.aged_meter:
+            self.aged_meter.record_bytes(byte_count, time)
         end_time = math.ceil(time / _BUCKET_SECONDS) * _BUCKET_SECONDS
         self._buckets[end_time] = self._buckets.get(end_time, 0) + byte_count
 
@@ -54,15 +59,22 @@ class ByteMeter:
         return sum([count for time, count in self._restored_reservations if time > start_time])
 
     def to_document(self, now: float) -> Document:
+        self.get_committed_bytes(now)  # drops expired buckets and reservations
         ages = [[math.floor(now - time), byte_count] for time, byte_count in self._buckets.items()]
         restored_ages = [
             [math.floor(now - time), byte_count]
             for time, byte_count in self._restored_reservations
             if time > now - HOUR_SECONDS and byte_count
         ]
-        return {"ages": ages, "reserved_bytes": self.reserved_bytes, "restored_ages": restored_ages}
+        document: Document = {"ages": ages, "restored_ages": restored_ages}
+        reservation = {"reserved_bytes": self.reserved_bytes}
+        if self.aged_meter:
+            document["aged_meter"] = self.aged_meter.to_document(now) | reservation
+        return document | reservation
 
-    def restore(self, document: Document, now: float, last_reply_time: float) -> None:
+    def restore(
+        self, document: Document, now: float, last_reply_time: float, downtime_seconds: float = 0.0
+    ) -> None:
         """Resume as if no time had passed, since no clock can be trusted across a restart.
 
         Reserved bytes count as used, because replies to the previous process may arrive unseen until
@@ -74,3 +86,14 @@ class ByteMeter:
         self.process_bytes = 0
         self._restored_reservations = [(now - age, count) for age, count in document.get("restored_ages", [])]
         self._restored_reservations.append((last_reply_time, document["reserved_bytes"]))
+        if downtime_seconds >= _MIN_DOWNTIME_SECONDS or "aged_meter" in document:
+            self.aged_meter = ByteMeter()
+            aged_document = document.get("aged_meter", document)
+            self.aged_meter.restore(aged_document, now - downtime_seconds, last_reply_time - downtime_seconds)
+
+    def resolve_downtime(self, is_confirmed: bool) -> None:
+        """Adopt the counts of `aged_meter` if `is_confirmed`, and discard it."""
+        aged_meter, self.aged_meter = self.aged_meter, None
+        if aged_meter and is_confirmed:
+            self._buckets = aged_meter._buckets
+            self._restored_reservations = aged_meter._restored_reservations

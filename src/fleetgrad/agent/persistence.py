@@ -22,7 +22,7 @@ from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.store import Document, FileStore, StateStore
 from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.policy.update_codec import decode_update, encode_update
-from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings
+from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings, Schedule
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
 _DELETION_RETRY_SECONDS = 5.0
@@ -69,6 +69,8 @@ class Persistence:
         self._saved_lease_state: tuple[bool, bool] | None = (False, False)
         """(is_valid, is_revoked), or None after a failed write."""
         self._restored_expiry_time = -math.inf
+        self._last_round: Document | None = None
+        """The `index` of the round that the last reply named, and the `unix_time` of its arrival."""
         self._is_lease_pending = False
         self._start_time = self._restored_unix_time = math.inf
         self.has_only_failed_saves = self._has_saved_session = False
@@ -80,11 +82,13 @@ class Persistence:
 
     def restore_state(self, now: float) -> None:
         if session := self._store.read("session"):
-            self._channel.restore(session["channel"], now)
+            unix_time = session["lease"]["unix_time"] if "lease" in session else math.inf
+            elapsed_seconds = max(self._get_unix_time() - unix_time, 0)
+            self._channel.restore(session["channel"], now, elapsed_seconds)
             if session["owner"] == self._owner:
                 self._outbox.restore(session["outbox"])
+                self._last_round = session.get("last_round")
                 if "head" in session:
-                    elapsed_seconds = max(self._get_unix_time() - session["lease"]["unix_time"], 0)
                     self._chain.restore(session["head"], now - elapsed_seconds)
         document = self._store.read("policy")
         if document and document["owner"] == self._owner:
@@ -110,6 +114,19 @@ class Persistence:
 
     def _read_marker_change_time(self) -> int | None:
         return self._store.read_change_time("lease") if isinstance(self._store, FileStore) else None
+
+    def record_schedule(self, schedule: Schedule, round_trip_seconds: float, now: float) -> None:
+        """Age the byte meter by the downtime, unless the wall clock has advanced more than the rounds."""
+        previous, meter, unix_time = self._last_round, self._channel.meter, self._get_unix_time()
+        self._last_round = {"index": schedule.round_index, "unix_time": unix_time}
+        if meter.aged_meter is None:
+            return
+        is_confirmed = False
+        if previous:
+            max_seconds = (schedule.round_index + 1 - previous["index"]) * schedule.round_milliseconds / 1000
+            is_confirmed = unix_time - previous["unix_time"] <= max_seconds + round_trip_seconds
+        meter.resolve_downtime(is_confirmed)
+        self.save_session(now)
 
     def mark_policy_outdated(self) -> None:
         """Make `save_lease` delete the saved lease until `save_policies` has succeeded."""
@@ -159,6 +176,7 @@ class Persistence:
             "channel": self._channel.to_document(now),
             "outbox": self._outbox.to_document(),
             "head": self._chain.to_document(now),
+            "last_round": self._last_round,
             "lease": {
                 "remaining_seconds": max(expiry_time - now, 0),
                 "unix_time": unix_time,

@@ -124,7 +124,7 @@ class AgentRuntime:
         with self._resources:
             self._is_stopping.set()
             self._thread.join()
-            self._agent.poll(_read_clock(), is_online=False)  # saves a stop that the disk has refused so far
+            self._agent.save_state(_read_clock())
 
     @property
     def policy(self) -> Policy | None:

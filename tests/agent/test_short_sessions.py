@@ -1,0 +1,55 @@
+"""The byte meter ages while the agent does not run, but not by a wrong wall clock."""
+
+import pytest
+
+from fleetgrad.coordinator.rollout import create_rollout
+from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
+from tests.agent.test_lease import may_act
+
+
+def run_sessions(device, session_count, uptime_seconds, period_seconds):
+    """Return whether each session received a reply. Each ends with a power cut."""
+    results = []
+    for _ in range(session_count):
+        device.stop_agent()
+        device.world.run_for(period_seconds - uptime_seconds)
+        reply_count = len(device.replies)
+        device.start_agent()
+        device.world.run_for(uptime_seconds)
+        results.append(len(device.replies) > reply_count)
+    return results
+
+
+@pytest.mark.parametrize(("uptime_seconds", "period_seconds"), [(10, HOUR), (60, 900), (60, 70), (20, 20)])
+def test_every_short_session_reaches_the_cluster(uptime_seconds, period_seconds):
+    world = World(SMALL_SPEC, round_seconds=300)
+    device = Controller(world, get_unix_time=lambda: world.now)
+    device.has_gradients = False
+    assert all(run_sessions(device, 100, uptime_seconds, period_seconds))
+    assert may_act(device)
+    world.commit_entry(create_rollout(0.0))
+    run_sessions(device, 1, uptime_seconds, period_seconds)
+    assert not may_act(device)
+
+
+def test_short_sessions_resume_after_an_outage():
+    world = World(SMALL_SPEC, round_seconds=300)
+    device = Controller(world, get_unix_time=lambda: world.now, byte_budget=30_000)
+    run_sessions(device, 2, 10, HOUR)
+    world.dead_replicas = {0, 1, 2}
+    run_sessions(device, 50, 10, HOUR)
+    world.dead_replicas = set()
+    results = run_sessions(device, 5, 10, HOUR)
+    assert results[0] and all(results[2:])  # no round confirms the outage, whose reservations last 85 minutes
+    assert device.agent.policy.version >= world.version - 1
+
+
+@pytest.mark.parametrize("clock_step_seconds", [0, -HOUR, 900, 2 * HOUR])
+def test_budget_holds_if_the_wall_clock_jumps_at_each_restart(clock_step_seconds):
+    world, offset = World(), 0
+    device = Controller(world, get_unix_time=lambda: world.now + offset)
+    for _ in range(6):
+        world.change_blocks(100)
+        run_sessions(device, 1, 300, 600)
+        offset += clock_step_seconds
+    assert 200_000 < device.compute_max_hourly_bytes() <= 300_000
