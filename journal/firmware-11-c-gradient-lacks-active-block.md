@@ -12,17 +12,15 @@ The blocks were chosen from the base version.
 
 ## Fix
 
-They are chosen from the last fetched version, if that is higher. A head that the device has not fetched can still be two rotations ahead.
+`submit` fetches the head in the request that recovers its sequence number, and chooses the blocks from it. Every fetch replaces the device's report, so `fetch` saves its fault and activity
+in the file `report`, and `submit` repeats them.
+
+The first fix chose the blocks from the last fetched version. A model tester showed that this still [failed with default settings](field-8-c-gradient-is-stale-without-fetch.md).
 
 ## Test
 
-`tests/c_client/test_program.py::test_gradient_of_an_earlier_rotation_has_the_active_block`.
+`test_gradient_of_an_earlier_rotation_has_the_active_block` and `test_submit_keeps_the_report_of_the_last_fetch` in tests/c_client/test_program.py.
 
 ## Cost
 
-None known.
-
-## Retest
-
-A model tester of the fix showed that the remaining case occurs with default settings. It is open, as an expected failure of the same test. A fetch inside every `submit` would close it,
-but would overwrite the fault and activity that the device last reported.
+Up to 2.3 KB more for each `submit`, and no further round trip.

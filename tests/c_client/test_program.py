@@ -39,8 +39,8 @@ def device(new_device):
     return new_device
 
 
-def fetch_policy(device, **process_options):
-    result = device.run_command("fetch", **process_options)
+def fetch_policy(device, *arguments, **process_options):
+    result = device.run_command("fetch", *arguments, **process_options)
     assert result.status == 0, result.error
     (line,) = result.lines
     return line
@@ -196,10 +196,7 @@ def test_python_agent_recovers_from_the_state_of_the_c_program(device):
     assert agent.policy.version == 1
 
 
-@pytest.mark.parametrize(
-    "fetches_head",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="firmware-11: unknown head"))],
-)
+@pytest.mark.parametrize("fetches_head", [True, False])
 def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device, fetches_head):
     world = World(SMALL_SPEC, round_seconds=0.02, min_window_rounds=1, max_version_lag=6, rotation_versions=3)
     new_device.world, new_device.gateway = world, ScriptedGateway(world)
@@ -208,6 +205,16 @@ def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device, fetche
         if world.version == (6 if fetches_head else 2):
             fetch_policy(new_device)
     assert new_device.submit_gradient(new_device.write_gradient(0, 2)).status == 0
+
+
+def test_submit_keeps_the_report_of_the_last_fetch(device):
+    update_job(device.world, PROVISIONED)
+    fetch_policy(device)
+    for fault, activity in [(2, 3), (0, 1)]:
+        fetch_policy(device, "--fault", str(fault), "--activity", str(activity))
+        assert device.submit_gradient(device.write_gradient(fault, device.world.version)).status == 0
+        (session,) = device.world.gateways[0].list_sessions()
+        assert (session.fault, session.report.activity) == (fault, activity)
 
 
 @pytest.mark.parametrize("is_terminated", [True, pytest.param(False, marks=pytest.mark.slow)])

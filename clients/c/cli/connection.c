@@ -112,9 +112,9 @@ static void send_request(udp_connection *connection, fg_request *request) {
     if (request->highest_version_seen < connection->downloaded_version)
         request->highest_version_seen = connection->downloaded_version;
     request->settings = connection->store->job->accepts_status ? &connection->store->job->settings : NULL;
-    request->fault = connection->fault;
+    request->fault = connection->store->report->fault;
     request->has_report = request->fetch.part_count && !connection->omits_report;
-    request->activity = connection->activity;
+    request->activity = (fg_activity)connection->store->report->activity;
     memcpy(request->cookie, session->cookie, FG_COOKIE_SIZE);
     /* The counter and the submission are durable before the request is sent. */
     save_session(connection->store);

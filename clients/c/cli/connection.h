@@ -20,8 +20,6 @@ typedef struct {
 typedef struct {
     const provisioning *device;
     state_store *store;
-    uint8_t fault;
-    fg_activity activity;
     bool omits_report; /* A replica of a release before 0.6.0 has refused it. */
     fg_lease lease;
     bool has_earlier_policy; /* An earlier command saw a version that a rollback can affect. */

@@ -170,6 +170,19 @@ static int run_submit(udp_connection *connection, const command_options *options
     return code == FG_OUTCOME_APPLIED ? EXIT_SUCCESS : EXIT_NOT_APPLIED;
 }
 
+static void record_report(state_store *store, const command_options *options) {
+    uint8_t fault = 0, activity = 0;
+    if (options->fault)
+        fault = (uint8_t)parse_unsigned("fault", options->fault, UINT8_MAX);
+    if (options->activity)
+        activity = (uint8_t)parse_unsigned("activity", options->activity, FG_ACTIVITY_FAULTY);
+    if (fault == store->report->fault && activity == store->report->activity)
+        return;
+    store->report->fault = fault;
+    store->report->activity = activity;
+    save_report(store);
+}
+
 int main(int argument_count, char **arguments) {
     static provisioning device;
     static state_store store;
@@ -187,9 +200,7 @@ int main(int argument_count, char **arguments) {
     read_provisioning(arguments[2], &device);
     open_store(&store, arguments[3], &device, options.is_fetch);
     init_connection(&connection, &device, &store, timeout_seconds);
-    if (options.fault)
-        connection.fault = (uint8_t)parse_unsigned("fault", options.fault, UINT8_MAX);
-    if (options.activity)
-        connection.activity = (fg_activity)parse_unsigned("activity", options.activity, FG_ACTIVITY_FAULTY);
+    if (options.is_fetch)
+        record_report(&store, &options);
     return options.is_fetch ? run_fetch(&connection, &options) : run_submit(&connection, &options);
 }

@@ -92,8 +92,9 @@ static void *read_record(state_store *store, const char *path, size_t expected_s
     is_read = is_read && fread(record, 1, size, file) == size;
     if (!is_read) {
         report_file_error("read", path, !store->is_fetch);
-        /* The cluster can replace only the policy and the job. Another record must not be overwritten. */
-        store->is_memory_only |= path != store->policy_path && path != store->job_path;
+        /* A fetch can replace only these three. Another record must not be overwritten. */
+        store->is_memory_only |=
+            path != store->policy_path && path != store->job_path && path != store->report_path;
     }
     if (file)
         fclose(file);
@@ -169,6 +170,7 @@ void open_store(state_store *store, const char *directory, const provisioning *d
         .job_path = join_strings(directory, "/job"),
         .revocation_path = join_strings(directory, "/revocation"),
         .history_path = join_strings(directory, "/history"),
+        .report_path = join_strings(directory, "/report"),
         .server_path = join_strings(directory, "/server"),
         .policy_size = sizeof *store->policy + device->model.coefficient_count * sizeof(int32_t),
     };
@@ -181,6 +183,7 @@ void open_store(state_store *store, const char *directory, const provisioning *d
     store->revocation = load_record(store, store->revocation_path, sizeof *store->revocation, &owner);
     store->revocation->is_revoked |= has_marker(store, REVOCATION_MARKER);
     store->history = load_record(store, store->history_path, sizeof *store->history, &owner);
+    store->report = load_record(store, store->report_path, sizeof *store->report, &owner);
     /* Only a misused key takes the counter this far. With a new key it must start again. */
     if (store->session->last_counter > UINT32_MAX / 2)
         store->session->last_counter = 0;
@@ -218,6 +221,10 @@ void relock_store(state_store *store) {
     session_record *saved = read_record(store, store->session_path, sizeof *saved, owner);
     if (saved)
         merge_session(store, saved);
+    if (!store->is_fetch) {
+        free(store->report);
+        store->report = load_record(store, store->report_path, sizeof *store->report, owner);
+    }
     free(saved);
     free(server);
 }
@@ -232,6 +239,10 @@ bool save_job(state_store *store) {
 
 bool save_revocation(state_store *store) {
     return save_record(store, store->revocation_path, store->revocation, sizeof *store->revocation);
+}
+
+bool save_report(state_store *store) {
+    return save_record(store, store->report_path, store->report, sizeof *store->report);
 }
 
 bool save_history(state_store *store) {

@@ -45,6 +45,12 @@ typedef struct {
     bool is_revoked;
 } revocation_record;
 
+/* What the last fetch command reported. Every request with a fetch replaces the cluster's copy. */
+typedef struct {
+    record_header header;
+    uint8_t fault, activity;
+} report_record;
+
 enum {
     MAX_HISTORY_COUNT = 256
 };
@@ -70,6 +76,8 @@ typedef struct {
     const char *directory;
     const uint8_t *server_public_key;
     char *session_path, *policy_path, *job_path, *revocation_path, *history_path, *server_path;
+    char *report_path;
+    report_record *report;
     revocation_record *revocation;
     job_record *job;
     session_record *session;
@@ -91,6 +99,7 @@ bool save_session(state_store *store);
 bool save_policy(state_store *store);
 bool save_job(state_store *store);
 bool save_revocation(state_store *store);
+bool save_report(state_store *store);
 bool save_history(state_store *store);
 
 /* A marker is an empty file, so it needs no data block. `name` starts with a slash. */

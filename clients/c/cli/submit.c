@@ -28,29 +28,30 @@ static bool copy_reply(void *destination, const fg_reply *reply, fg_request *req
     return true;
 }
 
-/* Returns false if `version` is above the head. A gateway refuses every request with such a submission. */
-static bool is_version_committed(udp_connection *connection, uint64_t version) {
-    if (version <= connection->store->session->highest_version_seen)
-        return true;
-    fg_request request = {.fetch = {.base_version = connection->store->policy->version, .part_count = 1}};
+/* Gets the head, the schedule and the highest sequence. The padding saves the round trip for a cookie. */
+static fg_reply fetch_head(udp_connection *connection) {
+    fg_request request = {.fetch = {.base_version = connection->store->policy->version, .part_count = 1},
+                          .recovers_sequence = true,
+                          .is_padded = true};
     fg_reply reply;
     cancel_requests(connection);
     exchange_request(connection, &request, copy_reply, &reply);
     if (!reply.has_part)
         exit_with_error("the reply to a fetch has no part: the device is REVOKED");
-    return version <= reply.part.header.target_version;
+    return reply;
 }
 
-/* Allocates a sequence number above all that the cluster knows, and gets the current schedule. */
-static uint32_t allocate_sequence(udp_connection *connection, fg_schedule *schedule) {
-    session_record *session = connection->store->session;
-    fg_reply reply;
-    cancel_requests(connection);
-    exchange_request(connection, &(fg_request){.recovers_sequence = true}, copy_reply, &reply);
-    *schedule = reply.schedule;
+/* Returns false if `version` is above the head. A gateway refuses every request with such a submission. */
+static bool is_version_committed(udp_connection *connection, uint64_t version) {
+    return version <= connection->store->session->highest_version_seen ||
+           version <= fetch_head(connection).part.header.target_version;
+}
+
+/* Allocates a sequence number above all that the cluster knows. */
+static uint32_t allocate_sequence(session_record *session, uint32_t highest_sequence) {
     uint64_t sequence = (uint64_t)session->last_sequence + 1;
-    if (reply.highest_sequence >= sequence || sequence > UINT32_MAX)
-        sequence = (uint64_t)reply.highest_sequence + SKIPPED_SEQUENCE_COUNT + 1;
+    if (highest_sequence >= sequence || sequence > UINT32_MAX)
+        sequence = (uint64_t)highest_sequence + SKIPPED_SEQUENCE_COUNT + 1;
     if (sequence > UINT32_MAX)
         exit_with_error("sequence=%" PRIu64 " exceeds 32 bits", sequence);
     return session->last_sequence = (uint32_t)sequence;
@@ -59,19 +60,17 @@ static uint32_t allocate_sequence(udp_connection *connection, fg_schedule *sched
 static void create_submission(udp_connection *connection, const float *gradient, uint64_t base_version,
                               fg_submission *submission) {
     const fg_model *model = &connection->device->model;
-    if (!is_version_committed(connection, base_version))
+    fg_reply reply = fetch_head(connection);
+    uint64_t head_version = reply.part.header.target_version;
+    if (base_version > head_version)
         exit_with_error("base_version=%" PRIu64 " is above the cluster's latest version", base_version);
-    fg_schedule schedule;
-    uint32_t sequence = allocate_sequence(connection, &schedule);
-    if (may_apply_twice(connection->store->history, base_version, schedule.max_version_lag))
+    uint32_t sequence = allocate_sequence(connection->store->session, reply.highest_sequence);
+    if (may_apply_twice(connection->store->history, base_version, reply.schedule.max_version_lag))
         exit_with_error("base_version=%" PRIu64 " precedes the last %d submissions, so this gradient may "
                         "have been applied; fetch, and compute a new one",
                         base_version, MAX_HISTORY_COUNT);
     uint16_t block_indexes[2];
-    uint64_t head_version = connection->store->session->highest_version_seen;
-    if (head_version < base_version)
-        head_version = base_version;
-    size_t gradient_count = fg_select_blocks(model, &schedule, head_version, block_indexes);
+    size_t gradient_count = fg_select_blocks(model, &reply.schedule, head_version, block_indexes);
     float *block_gradient = allocate_zeroed(model->block_size, sizeof(float));
     uint8_t *buffer = allocate_zeroed(gradient_count, model->encoded_gradient_size);
     fg_block_gradient gradients[2];
