@@ -12,12 +12,15 @@ day are discarded, so the day enters no fit.
 Two simpler rules were rejected without a trial. Refusing all unequal lengths would stop a fleet whose occupancy always has 24 values, twice
 a year. Using the system's own zone would stop firmware that runs in UTC and converts the time itself.
 
-Without the device's zone, three cases remain undecidable: the first four hours of such a day, a day whose calls start after hour 0, and 25
-values on a date on which another zone repeats an hour. The first two need all five arrays to be wrong, or such a date.
-`test_plan_of_the_wrong_length_is_always_reported` in tests/known_issues/test_controller.py shows all three.
+That fix missed a day's first four hours, and a day whose calls start after hour 0. Now, on a date on which no zone changes, the calls must show the change. Refusing such a plan
+outright would stop devices with an outdated database. `plan.date` can also be a `datetime` with a `ZoneInfo`, which decides every case from hour 0.
 
-**Test.** `test_plan_for_a_clock_change_that_did_not_occur_is_discarded` and `test_invalid_plan_is_reported_until_it_is_repaired` in
+With a plain date on which another zone changes, no fix is possible: a wrong plan of 25 values in New York on 27 October 2024 gives the same calls as a right one in Berlin,
+from firmware that calls once in the repeated hour. `test_plan_of_the_wrong_length_is_reported_without_a_time_zone` in tests/known_issues/test_controller.py shows it.
+
+**Test.** `test_plan_of_the_wrong_length_is_reported`, `test_date_with_a_time_zone_aligns_every_hour`,
+`test_plan_for_a_clock_change_that_did_not_occur_is_discarded` and `test_invalid_plan_is_reported_until_it_is_repaired` in
 tests/agent/test_controller_inputs.py.
 
 **Cost.** A day's record has 24 more numbers. A plan with unequal lengths of 23 or 25 reads the time zone database once a day, and is
-invalid on a device without one.
+invalid on a device without one. There, so is any such plan on a day whose night had no calls.

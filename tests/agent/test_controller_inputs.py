@@ -6,6 +6,7 @@ import math
 import shutil
 import tempfile
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
@@ -311,3 +312,38 @@ def test_ambiguous_plan_needs_a_call_in_the_repeated_hour(tmp_path, repeated_hou
     controller, plan = create_controller(tmp_path), create_plan(hour_count=25)._replace(date=date)
     run_day(controller, None, plan, sorted([*range(24), repeated_hour])[:6])
     assert controller.fault == expected
+
+
+@pytest.mark.parametrize(
+    ("date", "hour_count", "hours"),
+    [
+        (datetime.date(2024, 7, 14), 23, range(3)),
+        (datetime.date(2024, 7, 14), 23, range(8, 17)),
+        (datetime.date(2024, 7, 14), 23, range(1, 17)),
+        (datetime.date(2024, 7, 14), 25, range(8, 17)),
+        (datetime.datetime(2024, 10, 27, tzinfo=ZoneInfo("America/New_York")), 25, range(17)),
+        (datetime.datetime(2024, 3, 31, tzinfo=ZoneInfo("America/New_York")), 23, [0]),
+    ],
+)
+def test_plan_of_the_wrong_length_is_reported(tmp_path, date, hour_count, hours):
+    controller = create_controller(tmp_path)
+    run_day(controller, None, create_plan(hour_count=hour_count)._replace(date=date), hours)
+    assert controller.fault == DeviceFault.INVALID_PLAN
+
+
+@pytest.mark.parametrize(
+    ("zone", "month", "day", "hours"),
+    [
+        ("Europe/Berlin", 10, 27, [0, 1, 2, *range(2, 24)]),
+        ("Europe/Helsinki", 3, 31, [0, 1, 2, *range(4, 24)]),
+        ("Asia/Beirut", 10, 26, [*range(24), 23]),
+        ("America/Santiago", 9, 8, [*range(1, 24)]),
+    ],
+)
+def test_date_with_a_time_zone_aligns_every_hour(tmp_path, zone, month, day, hours):
+    date = datetime.datetime(2024, month, day, 12, tzinfo=ZoneInfo(zone))
+    controller, plan = create_controller(tmp_path), create_plan()._replace(date=date, prices=hours)
+    assert convert_plan(plan)["prices"][hours].tolist() == hours
+    for hour in sorted(set(hours)):
+        run_day(controller, None, plan, [hour])
+        assert controller.fault == DeviceFault.NONE

@@ -41,19 +41,7 @@ def test_limited_recovery_starts_no_resistance_heater_whatever_the_real_droop():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="firmware-3: the device's time zone is unknown")
-@pytest.mark.parametrize(
-    ("date", "hour_count", "hours"),
-    [
-        (datetime.date(2024, 7, 14), 23, range(3)),
-        (datetime.date(2024, 7, 14), 23, range(8, 17)),
-        (
-            datetime.date(2024, 10, 27),
-            25,
-            range(17),
-        ),  # Europe repeats an hour, but the device's zone does not
-    ],
-)
-def test_plan_of_the_wrong_length_is_always_reported(tmp_path, date, hour_count, hours):
-    controller = create_controller(tmp_path)
-    run_day(controller, None, create_plan(hour_count=hour_count)._replace(date=date), hours)
+def test_plan_of_the_wrong_length_is_reported_without_a_time_zone(tmp_path):
+    controller, date = create_controller(tmp_path), datetime.date(2024, 10, 27)  # Europe repeats an hour
+    run_day(controller, None, create_plan(hour_count=25)._replace(date=date), range(17))
     assert controller.fault == DeviceFault.INVALID_PLAN

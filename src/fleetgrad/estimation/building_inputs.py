@@ -16,7 +16,7 @@ from fleetgrad.estimation.building_model.observations import (
     HOME_OBSERVATION_SCHEMA,
 )
 from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
-from fleetgrad.estimation.clock_changes import find_day_lengths, find_first_shifted_hour
+from fleetgrad.estimation.clock_changes import find_day_lengths, find_first_shifted_hour, get_time_zone
 
 PLAN_RANGES = {
     "outdoor_temperatures": (-60, 60),
@@ -37,6 +37,7 @@ class DayPlan(NamedTuple):
     """
 
     date: datetime.date
+    """A `datetime` with a `ZoneInfo` also determines whether and when the clock changes."""
     outdoor_temperatures: ArrayLike  # °C, forecast
     irradiance: ArrayLike  # kW/m², forecast
     prices: ArrayLike  # currency units per kWh
@@ -109,12 +110,13 @@ def convert_readings(readings: Readings | None) -> Readings:
 def select_plan_arrays(plan: DayPlan | None) -> dict[str, FloatArray]:
     """Return the arrays of `plan` whose length is valid.
 
-    23 or 25 values are valid if all arrays have that many, or if the date has in some time zone.
+    23 or 25 values are valid if the date has that many hours in its time zone. Without one, they are valid
+    if all arrays have that many, or if the date has in some zone.
     """
     arrays = {name: _convert_values(getattr(plan, name, None), *PLAN_RANGES[name]) for name in PLAN_RANGES}
     lengths, date = {len(values) for values in arrays.values()}, getattr(plan, "date", None)
     valid_lengths = lengths & {HOUR_COUNT - 1, HOUR_COUNT + 1}
-    if valid_lengths and len(lengths) > 1:
+    if valid_lengths and (len(lengths) > 1 or get_time_zone(date)):
         valid_lengths &= find_day_lengths(date) if isinstance(date, datetime.date) else set()
     return {name: values for name, values in arrays.items() if len(values) in {HOUR_COUNT, *valid_lengths}}
 
