@@ -1,11 +1,11 @@
 # client-1: Short sessions silence an agent, which misses a stop
 
-Found by a model tester of the clients. An agent that ran for 60 s in each hour, with the default budget and a healthy cluster, eventually sent nothing, and kept acting after `rollout set 0`.
+Found by a model tester of the clients. An agent that ran for 60 s in each hour, with the default budget and a healthy cluster, sent nothing from its 28th session on, and kept acting after `rollout set 0`.
 
 **Cause.** The byte meter aged only while the agent ran, and only up to its last save, because no clock is trusted across a restart. It therefore added up the traffic of days.
 
 **Fix.** A start also builds a copy of the meter that is aged by the wall clock. The first reply adopts it if the cluster's rounds have advanced as much as that clock since the
-last saved reply, and discards it otherwise. Until then, only a fetch may rely on it. `AgentRuntime` also saves at its exit.
+last saved reply, and discards it otherwise. Until then, only a fetch may rely on it. `AgentRuntime` also saves at its exit, and an agent with a full meter at intervals that grow from 5 s to 300 s.
 
 Trusting the wall clock alone was rejected without a trial: one forward step would grant a second budget.
 

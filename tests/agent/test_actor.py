@@ -154,3 +154,14 @@ def test_fault_discards_the_batch_even_if_it_ends_before_the_batch(monkeypatch):
         run_episode(actor, create_policy(1), [reward] * 100)
         has_gradients.append(actor.source.has_gradient(1))
     assert has_gradients == [False, False, False, True]
+
+
+@pytest.mark.parametrize("episode_count", [1, 2])
+def test_same_version_of_another_cluster_replaces_the_policy_and_its_gradient(episode_count):
+    actor, other_policy = Actor(BASIS, 2), replace(create_policy(2), version=1, server_public_key=b"other")
+    for index in range(episode_count):
+        run_episode(actor, create_policy(1), [index, 1])
+    run_episode(actor, other_policy, [0, 1])
+    assert not actor.source.has_gradient(1)
+    run_episode(actor, other_policy, [1, 1])
+    assert actor.source.provide_gradient(None).policy is other_policy

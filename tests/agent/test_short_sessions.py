@@ -53,3 +53,17 @@ def test_budget_holds_if_the_wall_clock_jumps_at_each_restart(clock_step_seconds
         run_sessions(device, 1, 300, 600)
         offset += clock_step_seconds
     assert 200_000 < device.compute_max_hourly_bytes() <= 300_000
+
+
+def test_short_sessions_without_a_wall_clock_receive_a_stop_within_an_hour_of_uptime():
+    world = World(SMALL_SPEC, round_seconds=300)
+    device = Controller(world, get_unix_time=lambda: 0, lease_seconds=1000 * HOUR)
+    device.has_gradients = False
+    run_sessions(device, 1, 60, 70)
+    world.dead_replicas = {0, 1, 2}
+    run_sessions(device, 40, 60, 70)
+    world.dead_replicas = set()
+    world.commit_entry(create_rollout(0.0))
+    assert may_act(device)
+    run_sessions(device, 60, 60, 70)
+    assert not may_act(device)

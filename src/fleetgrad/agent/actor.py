@@ -78,6 +78,9 @@ class Actor:
         return action
 
     def _select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
+        if policy and self._policy and policy.server_public_key != self._policy.server_public_key:
+            self._policy, self._batch = None, []  # the versions of two clusters are unrelated
+            self.source.discard_gradient()
         if policy is not None and not policy.may_act:
             policy = None
         is_episode_start = not self._rewards

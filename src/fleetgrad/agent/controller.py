@@ -43,7 +43,7 @@ __all__ = ["DEFAULT_BYTE_BUDGET", "Agent", "GradientRequest"]
 
 DEFAULT_BYTE_BUDGET = 300_000
 _MIN_BYTE_BUDGET = 5000
-_OVER_BUDGET_SAVE_INTERVAL_SECONDS = 300.0
+_MIN_OVER_BUDGET_SAVE_SECONDS, _MAX_OVER_BUDGET_SAVE_SECONDS = 5.0, 300.0
 _RENEWAL_DELAY_SECONDS = 0.001
 """Only a fetch that is sent strictly after a stop renews the lease."""
 
@@ -86,7 +86,7 @@ class Agent:
         self._fetcher = Fetcher(sync, chain, planner, channel, sender)
         self._submitter = Submitter(outbox, sync, planner, channel.link, sender)
         self._gradient_request: GradientRequest | None = None
-        self._save_time = -math.inf
+        self._start_time, self._save_time = now, -math.inf
         self._lease = lease = Lease(lease_seconds)
         self._persistence = None
         if store is not None:
@@ -126,8 +126,19 @@ class Agent:
         send_time = min(send_time, self._submitter.next_repeat_time)
         lease_time = self._expiry_time if self._sync.may_act else math.inf
         if self._persistence is not None:
-            lease_time = min(lease_time, self._persistence.retry_time, self._persistence.next_save_time)
+            lease_time = min(lease_time, self._persistence.retry_time, self._next_save_time)
         return min(send_time, lease_time, self._submitter.next_gradient_time, self._channel.next_timeout_time)
+
+    @property
+    def _next_save_time(self) -> float:
+        if self._persistence is None:
+            return math.inf
+        if not self._sender.is_over_budget:
+            return self._persistence.next_save_time
+        # Without a wall clock the meter ages only through saves, so short sessions would keep it full.
+        interval_seconds = max((self._save_time - self._start_time) / 2, _MIN_OVER_BUDGET_SAVE_SECONDS)
+        save_time = self._save_time + min(interval_seconds, _MAX_OVER_BUDGET_SAVE_SECONDS)
+        return min(save_time, self._persistence.next_save_time)
 
     def get_metered_bytes(self, now: float) -> int:
         """Return the traffic of the last hour, with the transport's overhead."""
@@ -157,7 +168,7 @@ class Agent:
             self._outbox.unreported_submissions.clear()
             self._save_session(now)
         if self._persistence is not None:
-            if now >= self._persistence.next_save_time:
+            if now >= self._next_save_time:
                 self._save_session(now)
             self._sender.has_unsaved_meter = self._persistence.has_only_failed_saves
         if not is_online:
@@ -174,9 +185,7 @@ class Agent:
             self._fetcher.send_due_requests(now)
         self._submitter.repeat_due_submission(now)
         transmissions, self._sender.transmissions = self._sender.transmissions, []
-        # The meter ages only through saves, so frequent restarts could otherwise keep it full for ever.
-        is_save_due = now >= self._save_time + _OVER_BUDGET_SAVE_INTERVAL_SECONDS
-        if transmissions or (self._sender.is_over_budget and is_save_due):
+        if transmissions or now >= self._next_save_time:
             self._save_session(now)
         self._apply_lease(now)
         return transmissions

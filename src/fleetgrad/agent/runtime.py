@@ -207,6 +207,9 @@ class AgentRuntime:
         gradient = source.provide_gradient(request)
         if gradient is None:
             return None
+        if gradient.policy.server_public_key not in (b"", request.policy.server_public_key):
+            logger.warning("discarded the gradient of another cluster's version=%d", gradient.policy.version)
+            return None
         if gradient.policy.version < request.min_base_version or not np.isfinite(gradient.values).all():
             logger.warning(
                 "discarded the gradient of version=%d: it is not finite, or below min_base_version=%d",

@@ -67,8 +67,14 @@ class LatestGradient:
     def put_gradient(self, gradient: Gradient) -> None:
         self._gradients.append(gradient)
 
+    def discard_gradient(self) -> None:
+        self._gradients.clear()
+
     def has_gradient(self, version: int) -> bool:
         return any(gradient.policy.version == version for gradient in self._gradients.copy())
 
     def provide_gradient(self, request: GradientRequest) -> Gradient | None:
-        return self._gradients.popleft() if self._gradients else None
+        try:
+            return self._gradients.popleft()
+        except IndexError:
+            return None

@@ -15,6 +15,8 @@ from fleetgrad.protocol.messages import Fetch, Reply
 
 MAX_ROTATION_COUNT = 8
 _MAX_HELD_COUNT = 4 * MAX_ROTATION_COUNT
+_MAX_PREDICTED_COUNT = 2**20
+"""A restore skips so many versions that `len` of all their rotations overflows on a 32-bit platform."""
 
 
 class HeadSample(NamedTuple):
@@ -56,7 +58,7 @@ class UpdateChain:
             return range(0)
         head_version = head.version + math.floor((send_time - head.sent_time) / head.round_seconds)
         step = head.rotation_versions
-        return range((base_version // step + 1) * step, head_version + 1, step)
+        return range((base_version // step + 1) * step, head_version + 1, step)[-_MAX_PREDICTED_COUNT:]
 
     def list_fetches(self, base_version: int, rotations: range, link: Link, now: float) -> list[Fetch]:
         """Return a fetch for each of `rotations` that is missing and was not requested recently.
