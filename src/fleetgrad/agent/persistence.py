@@ -164,13 +164,15 @@ class Persistence:
 
     def save_session(self, now: float) -> None:
         """The first save activates a restored lease: a store that fails may also have missed a stop."""
-        expiry_time, unix_time, interval_seconds = self._lease.expiry_time, self._get_unix_time(), math.inf
+        expiry_time, unix_time = self._lease.expiry_time, self._get_unix_time()
         if self._is_lease_pending:
             expiry_time, self._is_lease_pending = max(expiry_time, self._restored_expiry_time), False
-        if now < expiry_time == self._restored_expiry_time and unix_time > self._restored_unix_time:
-            uptime_seconds = now - self._start_time
-            interval_seconds = max(_SAVE_INTERVAL_UPTIME_SHARE * uptime_seconds, _MIN_SAVE_INTERVAL_SECONDS)
-        self.next_save_time = now + interval_seconds
+        if not (now < expiry_time == self._restored_expiry_time and unix_time > self._restored_unix_time):
+            self.next_save_time = math.inf
+        elif not now < self.next_save_time < math.inf:
+            interval_seconds = _SAVE_INTERVAL_UPTIME_SHARE * (now - self._start_time)
+            self.next_save_time = now + max(interval_seconds, _MIN_SAVE_INTERVAL_SECONDS)
+        unsaved_seconds = self.next_save_time - now + _MAX_SAVE_DELAY_SECONDS
         document = {
             "owner": self._owner,
             "channel": self._channel.to_document(now),
@@ -180,7 +182,7 @@ class Persistence:
             "lease": {
                 "remaining_seconds": max(expiry_time - now, 0),
                 "unix_time": unix_time,
-                "max_unsaved_seconds": min(interval_seconds + _MAX_SAVE_DELAY_SECONDS, MAX_UNSAVED_SECONDS),
+                "max_unsaved_seconds": min(unsaved_seconds, MAX_UNSAVED_SECONDS),
                 "marker_change_time": self._read_marker_change_time(),
             },
         }
