@@ -162,13 +162,16 @@ class LearnerElection:
             f"{self._config.name} {self._raft_term} {secrets.token_hex(8)} {self._get_priority()}".encode()
         )
         start_time = time.monotonic()
+        # A preemption is unconditional: on a slow link, a live leader's heartbeat is outdated when read.
+        is_preemption = start_time >= self._preemption_time
+        put_operation = build_put(_LEADER_KEY, heartbeat)
         response = await etcd.run_transaction(
             build_comparison(_LEADER_KEY, self._heartbeat),
-            [build_put(_LEADER_KEY, heartbeat)],
-            [build_get(_LEADER_KEY)],
+            [put_operation],
+            [put_operation if is_preemption else build_get(_LEADER_KEY)],
             2 * TAKEOVER_SECONDS,
         )
-        stored_heartbeat = heartbeat if response.succeeded else response.get_value(0)
+        stored_heartbeat = heartbeat if response.succeeded or is_preemption else response.get_value(0)
         if stored_heartbeat == heartbeat:
             self._renewal_time, self._preemption_time = start_time, float("inf")
         self._record_heartbeat(stored_heartbeat, response.header.raft_term)
