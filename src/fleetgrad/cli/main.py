@@ -11,6 +11,7 @@ import typer
 
 from fleetgrad import __version__
 from fleetgrad.errors import FleetgradError
+from fleetgrad.memory_limit import has_memory_limit, preload_blas
 
 COMMAND_SUMMARIES = {
     "demo": "Train on a local cluster under attack, kill the leader and report the result.",
@@ -28,6 +29,7 @@ COMMAND_SUMMARIES = {
     "backup": "Create and restore backups.",
     "bench": "Run a benchmark.",
 }
+_BLAS_COMMANDS = {"demo", "fleet", "simulate", "policy", "rollout", "bench"}
 
 
 def _print_release(is_requested: bool) -> None:
@@ -59,12 +61,18 @@ def _create_help_application() -> typer.Typer:
 def _run_command(command: str) -> None:
     message = f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input"
     try:
+        if command in _BLAS_COMMANDS:
+            preload_blas()
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
         application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")
     except* MemoryError:
         sys.exit(message)
     except* ImportError as errors:
         if errors.subgroup(lambda error: "failed to map segment" in str(error)):
+            sys.exit(message)
+        raise
+    except* RuntimeError as errors:
+        if has_memory_limit() and errors.subgroup(lambda error: "can't start new thread" in str(error)):
             sys.exit(message)
         raise
 

@@ -17,6 +17,7 @@ from typing import Any, Self
 from threadpoolctl import threadpool_limits
 
 from fleetgrad.errors import FleetgradError
+from fleetgrad.memory_limit import preload_blas
 
 CONTEXT = multiprocessing.get_context("spawn")
 """Creates the workers, and any shared value among their arguments."""
@@ -50,6 +51,7 @@ def _serve_calls(
         signal.signal(signal_number, signal.SIG_IGN)  # the parent ends its workers
     try:
         gc.set_threshold(100_000)  # at the default, the cyclic collector scans all agents again and again
+        preload_blas()
         target = factory(*arguments)
         threadpool_limits(1)
         if cores:

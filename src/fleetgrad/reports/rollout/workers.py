@@ -2,7 +2,6 @@
 
 import multiprocessing
 import os
-import resource
 import sys
 import traceback
 from collections import deque
@@ -12,6 +11,8 @@ from multiprocessing.connection import Connection
 from multiprocessing.context import ForkProcess, SpawnProcess
 from typing import TypeVar
 
+from fleetgrad.memory_limit import has_memory_limit, preload_blas
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -20,13 +21,8 @@ _MAX_LIMITED_THREAD_COUNT = 4
 """Each thread reserves address space, which the limits RLIMIT_AS and RLIMIT_DATA count."""
 
 
-def _has_memory_limit() -> bool:
-    limits = (resource.getrlimit(kind)[0] for kind in (resource.RLIMIT_AS, resource.RLIMIT_DATA))
-    return any(limit != resource.RLIM_INFINITY for limit in limits)
-
-
 def _get_thread_count() -> int:
-    limit = _MAX_LIMITED_THREAD_COUNT if _has_memory_limit() else _MAX_THREAD_COUNT
+    limit = _MAX_LIMITED_THREAD_COUNT if has_memory_limit() else _MAX_THREAD_COUNT
     return int(os.environ.get("POLARS_MAX_THREADS") or min(len(os.sched_getaffinity(0)), limit))
 
 
@@ -50,11 +46,12 @@ def map_in_threads(function: Callable[[Item], Result], items: Iterable[Item]) ->
 
 def _run_with_polars(function: Callable[[], Result]) -> Result:
     os.environ["POLARS_MAX_THREADS"] = str(_get_thread_count())
-    if not _has_memory_limit():  # Polars' allocator otherwise faults in each batch's pages again
+    if not has_memory_limit():  # Polars' allocator otherwise faults in each batch's pages again
         os.environ.setdefault("_RJEM_MALLOC_CONF", "dirty_decay_ms:10000")
+    preload_blas()
     import polars as pl
 
-    if not pl.__version__ and _has_memory_limit():  # Polars only warns if it cannot map its library
+    if not pl.__version__ and has_memory_limit():  # Polars only warns if it cannot map its library
         raise MemoryError
     try:
         return function()
@@ -74,10 +71,10 @@ def _send_result(function: Callable[[], object], connection: Connection) -> None
 
 def run_in_child_process(function: Callable[[], Result]) -> Result:
     """Return the result of the picklable `function`, or raise `MemoryError` if its process dies."""
-    if _has_memory_limit():
+    if has_memory_limit():
         os.environ.setdefault("MALLOC_ARENA_MAX", "1")  # only a spawned process reads it
     # A forked process need not repeat the imports, but lacks the threads that Polars has started.
-    process_type = SpawnProcess if _has_memory_limit() or "polars" in sys.modules else ForkProcess
+    process_type = SpawnProcess if has_memory_limit() or "polars" in sys.modules else ForkProcess
     receiver, sender = multiprocessing.Pipe(duplex=False)
     # A process pool would hang if it could not start its own threads.
     process = process_type(target=_send_result, args=(function, sender), daemon=True)
