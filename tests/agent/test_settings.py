@@ -4,6 +4,7 @@ import pytest
 
 from fleetgrad.agent.policy_sync import PolicySync
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.entries import Device, Enrolment, JobUpdate, Step
 from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout
@@ -56,6 +57,9 @@ def test_firmware_without_settings_follows_the_policy_and_trains_only_the_provis
     world.run_for(HOUR / 2)
     assert device.agent.policy.version > version
     assert set(device.count_outcomes()) == {OutcomeCode.STALE}
+    diagnoses = filter(None, (decode_diagnosis(body.diagnosis) for body in world.archive.iterate_rounds(0)))
+    rules = {rule for diagnosis in diagnoses for rule in diagnosis.rules}
+    assert "outdated_settings" in rules and "inactive_block" not in rules
     update_job(world, PROVISIONED)
     world.run_until(device.count_applied, HOUR)
 

@@ -1,6 +1,5 @@
 import json
 import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -14,18 +13,6 @@ from fleetgrad.storage.archive import Archive
 ROOT = Path(__file__).parents[2]
 
 pytestmark = pytest.mark.fault
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="recorded-5: OpenBLAS repeats a failed allocation"
-)
-def test_simulate_ends_under_every_memory_limit():
-    command = [sys.executable, "-m", "fleetgrad", "simulate", ROOT / "scenarios/valve.toml", "--hours=0.02"]
-    command += ["--workers=1", "--set=fleet.enrolled_count=100", "--set=fleet.online_count=50"]
-    for megabytes in range(150, 450, 10):
-        limits = ["prlimit", f"--as={megabytes << 20}", "--cpu=20", "--core=0"]
-        exit_code = subprocess.run([*limits, *command], capture_output=True).returncode
-        assert exit_code != -signal.SIGKILL, f"it reached the limit of CPU time with {megabytes=}"
 
 
 @pytest.mark.xfail(strict=False, reason="recorded-7: some runs under CPU starvation commit almost no round")

@@ -1,4 +1,5 @@
 import asyncio
+from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import pytest
@@ -48,3 +49,15 @@ def test_truncated_file_counts_as_absent(reports, tmp_path, size):
     path = tmp_path / "reports"
     path.write_bytes(path.read_bytes()[:size])
     assert list_activities(DeviceReports(path, [], None)) == [("unknown", False)] * 4
+
+
+def test_reports_of_a_restarted_worker_come_from_a_peer_and_become_no_newer(reports, tmp_path):
+    async def fetch_bytes(url):
+        data = reports.encode_records(float(parse_qs(urlsplit(url).query)["max_age_seconds"][0]))
+        await asyncio.sleep(0.05)
+        return data if url.startswith("peer") else b""
+
+    copy = DeviceReports(tmp_path / "other", ["worker"], fetch_bytes, ["peer"])
+    asyncio.run(copy.collect_reports())
+    assert list_activities(copy) == list_activities(reports)
+    assert copy.list_faults()[2].unix_time < reports.list_faults()[2].unix_time + 0.04

@@ -1,6 +1,8 @@
 """`fleetgrad rollout`: choose which devices act on the policy."""
 
 from collections import Counter
+from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -11,9 +13,11 @@ import typer
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_labels
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
+from fleetgrad.coordinator.job import Job
 from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.calendars import CommittedCalendar
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceCounts
 from fleetgrad.server.admin.monitoring.rollout_summary import classify_device, summarize_rollout
 from fleetgrad.server.admin.rollout import read_device_arms
@@ -91,6 +95,22 @@ def list_device_arms(
     print_result(rows, as_json)
 
 
+def _decode_calendar(job: Job) -> Calendar | None:
+    data = job.inputs and job.inputs.calendar
+    return Calendar.from_arrays(safetensors.numpy.load(data)) if data else None
+
+
+def _read_earlier_calendars(client: AdminClient) -> list[CommittedCalendar]:
+    calendars = []
+    for update, entry in pairwise(client.iterate_job_entries()):
+        job = client.read_job(entry.index)
+        if (config := job.config.environment.calendar) and (calendar := _decode_calendar(job)):
+            calendars.append(
+                CommittedCalendar(config, calendar, datetime.fromisoformat(update.time).timestamp())
+            )
+    return calendars[::-1]
+
+
 def _read_rollout(directory: Path) -> CommittedRollout:
     client = AdminClient(directory)
     job, devices = client.read_job(), read_device_arms(client)
@@ -100,11 +120,12 @@ def _read_rollout(directory: Path) -> CommittedRollout:
             "control group; remove such devices from the meter file, or the differences are too small",
             err=True,
         )
-    calendar = job.inputs and job.inputs.calendar
+    config = job.config.environment.calendar
     return CommittedRollout(
         {name: arms.list_history() for name, arms in devices.items()},
-        job.config.environment.calendar,
-        Calendar.from_arrays(safetensors.numpy.load(calendar)) if calendar else None,
+        config,
+        _decode_calendar(job),
+        _read_earlier_calendars(client) if config else (),
     )
 
 

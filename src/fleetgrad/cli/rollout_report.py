@@ -1,6 +1,6 @@
 """`fleetgrad rollout report`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import datetime
 from functools import partial
 from importlib import import_module
@@ -20,6 +20,7 @@ from fleetgrad.config.tables import read_table
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import find_experiment
+from fleetgrad.reports.rollout.calendars import CommittedCalendar
 from fleetgrad.reports.rollout.history import ArmHistory
 from fleetgrad.reports.rollout.meter_format import MeterFormat
 from fleetgrad.reports.rollout.workers import run_in_child_process
@@ -34,6 +35,7 @@ class CommittedRollout(NamedTuple):
     history: ArmHistory
     calendar_config: CalendarConfig | None
     calendar: Calendar | None
+    earlier_calendars: Sequence[CommittedCalendar] = ()
 
 
 def _print_report(report: "RolloutReport", as_json: bool) -> None:
@@ -93,7 +95,9 @@ def _create_report(
     start, end = readings.find_period()
     end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
     experiment = find_experiment(rollout.history, readings.names, start, end)
-    return create_report(readings, experiment, zone, rollout.calendar_config, rollout.calendar)
+    return create_report(
+        readings, experiment, zone, rollout.calendar_config, rollout.calendar, rollout.earlier_calendars
+    )
 
 
 def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], CommittedRollout]) -> None:
@@ -125,15 +129,16 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         file_format = convert_table(
             read_toml(format_path) if format_path else {}, MeterFormat, str(format_path)
         )
-        history, config, calendar = read_rollout(directory)
+        history, config, calendar, earlier_calendars = read_rollout(directory)
         if meter_names:
             history = _rename_devices(history, meter_names)
         if scenario:
             config, calendar = _read_scenario_calendar(scenario)
+            earlier_calendars = ()
         if not (zone_name := time_zone or (config and config.time_zone)):
             raise InputError("the job has no calendar; pass --time-zone, or a --scenario with a calendar")
         import_module("fleetgrad.reports.rollout.report")  # once for both processes
-        rollout = CommittedRollout(history, config, calendar)
+        rollout = CommittedRollout(history, config, calendar, earlier_calendars)
         report = run_in_child_process(
             partial(_create_report, meter_file, file_format, zone_name, until, rollout)
         )

@@ -68,7 +68,7 @@ def _explain_refusal(state: State, candidate: Candidate, code: OutcomeCode) -> R
         return RowRefusal(_RULES_BY_CODE[code])
     score = (state.version - candidate.base_version) / max(state.config.max_version_lag, 1)
     if candidate.base_version >= state.min_base_version:
-        return RowRefusal("inactive_block", score)
+        return RowRefusal("outdated_settings" if candidate.has_outdated_settings else "inactive_block", score)
     is_too_old = state.version - candidate.base_version > state.config.max_version_lag
     return RowRefusal("version_lag" if is_too_old else "invalidated_version", score)
 

@@ -24,6 +24,7 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The key that authenticated it. Empty from a gateway before release 0.7.0."""
     is_quarantined: bool = False
     """True if it arrived during a quarantine, which may have ended since."""
+    has_outdated_settings: bool = False
 
     @property
     def refusal_code(self) -> OutcomeCode:
@@ -48,7 +49,8 @@ class PendingSubmissions:
     ) -> None:
         """Hold `submission`, unless its key is already held or a limit is reached.
 
-        One without gradients stands for a malformed one.
+        One without gradients stands for a malformed one. Outside a quarantine, empty gradients
+        stand for outdated settings.
         """
         queue = self._queues.get(agent_index)
         record = (digest, submission, self.arrival_count, is_quarantined, public_key)
@@ -99,6 +101,7 @@ class PendingSubmissions:
                 not submission.gradients,
                 public_key,
                 is_quarantined,
+                not is_quarantined and b"" in submission.gradients.values(),
             )
             for agent_index, queue in self._queues.items()
             for sequence, (digest, submission, arrival, is_quarantined, public_key) in queue.items()

@@ -167,13 +167,15 @@ class AdminClient:
     def read_version_job(self, version: int) -> jobs.Job:
         """Return the job under which `version` was committed."""
         max_index, job_index = self.get_version(version).entry_index, self.get_status().job_index
-        while job_index > max_index:
-            entries = self.list_admin_entries(api.MAX_PAGE_SIZE, max_index)
-            for entry in entries:
-                if entry.action in ("create", "update"):
-                    return self.read_job(entry.index)
+        return self.read_job(
+            next(self.iterate_job_entries(max_index)).index if job_index > max_index else job_index
+        )
+
+    def iterate_job_entries(self, max_index: int | None = None) -> Iterator[documents.AdminEntry]:
+        """Yield the entries up to `max_index` that created or updated the job, newest first."""
+        while max_index != 0 and (entries := self.list_admin_entries(api.MAX_PAGE_SIZE, max_index)):
+            yield from (entry for entry in entries if entry.action in ("create", "update"))
             max_index = entries[-1].index - 1
-        return self.read_job(job_index)
 
     def update_job(self, job: jobs.Job, parent_job_index: int, reason: str = "") -> WriteResult:
         """Replace the job at `parent_job_index` with the result of `capture_job_update`."""

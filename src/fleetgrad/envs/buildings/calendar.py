@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import MIN_CALENDAR_DAYS, CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, load_time_zone
 from fleetgrad.envs.buildings.events_file import read_events
@@ -102,15 +102,19 @@ def _compute_end_time(config: CalendarConfig) -> float:
     return datetime.combine(next_day, time(), load_time_zone(config.time_zone)).timestamp()
 
 
+def is_within_calendar(config: CalendarConfig, unix_times: FloatArray) -> BoolArray:
+    start_time = datetime.combine(config.first_day, time(), load_time_zone(config.time_zone)).timestamp()
+    return (unix_times >= start_time) & (unix_times < _compute_end_time(config))
+
+
 def resample_calendar(
     config: CalendarConfig, calendar: Calendar, starts: FloatArray, duration: float
 ) -> tuple[FloatArray | None, FloatArray | None]:
     """Return each interval's mean price, and its fraction within events, if the calendar covers them all."""
     hour_starts = compute_hour_starts(config)
-    end_time = _compute_end_time(config)
 
     def compute_means(hourly_values: Any, changes: FloatArray | None) -> FloatArray | None:
-        if hourly_values is None or starts.min() < hour_starts.min() or starts.max() >= end_time:
+        if hourly_values is None or not is_within_calendar(config, starts).all():
             return None
         return StepFunction.from_hours(hour_starts, hourly_values, changes).compute_means(starts, duration)
 

@@ -1,6 +1,7 @@
 """Cost, energy, event power and fleet peak of the acting group against the control group."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, tzinfo
 
@@ -9,8 +10,9 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
-from fleetgrad.envs.buildings.calendar import Calendar, resample_calendar
+from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.reports.rollout.arms import Experiment
+from fleetgrad.reports.rollout.calendars import CommittedCalendar, resample_calendars
 from fleetgrad.reports.rollout.completeness import (
     ArmExclusions,
     CompleteMeters,
@@ -211,19 +213,15 @@ def create_report(
     time_zone: tzinfo,
     config: CalendarConfig | None,
     calendar: Calendar | None,
+    earlier_calendars: Sequence[CommittedCalendar] = (),
 ) -> RolloutReport:
     """Compare the arms with the calendar's prices and events in each of the meters' own intervals."""
     experiment = remove_unmatched_meters(readings, experiment.trim_to_days(time_zone))
-    intervals, prices, event_fractions, warnings = select_intervals(readings, experiment), None, None, []
-    if config and calendar:
-        starts, seconds = readings.starts[intervals], readings.interval_seconds
-        prices, event_fractions = resample_calendar(config, calendar, starts, seconds)
-        is_hourly = calendar.price_changes is None and calendar.event_changes is None
-        if is_hourly and not (prices is None and event_fractions is None):
-            warnings.append(
-                "the job was stored before release 0.6.0, with whole hours only; "
-                "pass --scenario if a price or an event changes within an hour"
-            )
+    intervals = select_intervals(readings, experiment)
+    current_calendars = [CommittedCalendar(config, calendar, np.inf)] if config and calendar else []
+    prices, event_fractions, warnings = resample_calendars(
+        [*earlier_calendars, *current_calendars], readings.starts[intervals], readings.interval_seconds
+    )
     if event_fractions is not None and (count := np.count_nonzero(event_fractions % 1)):
         warnings.append(f"event_kw leaves out the {count} intervals in which an event starts or ends")
     is_event = None if event_fractions is None else event_fractions == 1

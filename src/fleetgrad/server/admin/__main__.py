@@ -24,6 +24,7 @@ from fleetgrad.server.connections import (
     serve_routes,
 )
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.gateway.peer_api import REPORTS_PATH
 from fleetgrad.server.heartbeat import send_heartbeats
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.tls import create_admin_server_context, load_server_private_key
@@ -47,6 +48,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
             config.device_reports_path,
             collector.list_worker_urls(),
             lambda url: fetch_document(session, url, bytes, COLLECTION_TIMEOUT_SECONDS),
+            [peer.format_url(peer.admin_port) for peer in config.replicas if peer != address],
         )
         monitor = Monitor(config, follower, reader, log, collector, reports)
         server_private_key = load_server_private_key(config)
@@ -56,6 +58,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
         archiver_url = config.format_local_url(address.archiver_port)
         admin_routes = [
             web.post(api.ADMIN_PATH, service.serve_request),
+            web.get(REPORTS_PATH, reports.serve_records),
             web.get(api.ARCHIVE_FILE_PATH, partial(forward_archive_file, session, archiver_url)),
         ]
         async with (

@@ -1,4 +1,4 @@
-"""Each device's newest report, collected from all gateway workers. See journal/device-reports.md.
+"""Each device's newest report, collected from all gateway workers and peers. See journal/device-reports.md.
 
 Reports only inform operators, so they are not in the log. A file keeps those of offline devices across
 restarts, and can be deleted.
@@ -15,12 +15,14 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from aiohttp import web
 
 from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.admin.queries.suspects import ReportedFault
+from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.files import get_staging_path
 from fleetgrad.server.gateway.peer_api import PERMISSION_FLAG, REPORT_RECORD, REPORTS_PATH
 
@@ -44,18 +46,25 @@ def format_release(release: int) -> str | None:
 
 class DeviceReports:
     def __init__(
-        self, path: Path, worker_urls: Sequence[str], fetch_bytes: Callable[[str], Awaitable[bytes | None]]
+        self,
+        path: Path,
+        worker_urls: Sequence[str],
+        fetch_bytes: Callable[[str], Awaitable[bytes | None]],
+        peer_urls: Sequence[str] = (),
     ) -> None:
+        """`peer_urls` are the other admin processes, which keep the reports of a restarted worker."""
+        self._peer_urls = peer_urls
         self._path = path
         self._fetch_bytes = fetch_bytes
-        self._collection_times = dict.fromkeys(worker_urls, -math.inf)
+        self._collection_times = dict.fromkeys([*worker_urls, *peer_urls], -math.inf)
         self._rows: Rows = np.array([(time.time(), 0, 0, 0)], _ROW)
         """By agent index. Row 0 has the time at which the collection began."""
         with contextlib.suppress(OSError, zlib.error):
             self._rows = np.frombuffer(zlib.decompress(path.read_bytes()), _ROW).copy()
 
-    def add_records(self, data: bytes, unix_time: float) -> None:
-        records = np.frombuffer(data, REPORT_RECORD)
+    def add_records(self, data: bytes, unix_time: float, delay_seconds: float = 0.0) -> None:
+        records = np.frombuffer(data, REPORT_RECORD).copy()
+        records["age_seconds"] += delay_seconds
         self._rows = self._extend_rows(int(records["agent_index"].max(initial=0)) + 1)
         known_ages = unix_time - self._rows["unix_time"][records["agent_index"]]
         records = records[(records["age_seconds"] < known_ages) | (known_ages < 0)]  # the clock may go back
@@ -77,7 +86,23 @@ class DeviceReports:
         data = await self._fetch_bytes(f"{url}{REPORTS_PATH}?{query}")
         if data is not None:
             self._collection_times[url] = start_time
-            self.add_records(data, time.time())
+            # A report that returns from a peer must not appear newer than it is.
+            unix_time = time.time()
+            delay_seconds = time.monotonic() - start_time if url in self._peer_urls else 0.0
+            self.add_records(data, unix_time, delay_seconds)
+
+    def encode_records(self, max_age_seconds: float) -> bytes:
+        ages = time.time() - self._rows["unix_time"]
+        is_selected = (self._rows["unix_time"] > 0) & (ages >= 0) & (ages < max_age_seconds)
+        indexes = 1 + np.flatnonzero(is_selected[1:])
+        records = np.zeros(len(indexes), REPORT_RECORD)
+        records["agent_index"], records["age_seconds"] = indexes, ages[indexes]
+        for name in ("release", "activity", "fault"):
+            records[name] = self._rows[name][indexes]
+        return records.tobytes()
+
+    async def serve_records(self, request: web.Request) -> web.Response:
+        return create_document_response(self.encode_records(float(request.query["max_age_seconds"])))
 
     async def collect_reports(self) -> None:
         await asyncio.gather(*map(self._collect_from_worker, self._collection_times))
@@ -93,9 +118,9 @@ class DeviceReports:
 
     async def follow_reports(self) -> None:
         while True:
-            await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
             await self.collect_reports()
             await asyncio.to_thread(self.save_rows)
+            await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
 
     def read_rows(
         self, agent_indexes: IntArray, time_scale: float, rollback_time: float

@@ -1,0 +1,28 @@
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+SIMULATE_ARGUMENTS = ["-m", "fleetgrad", "simulate", ROOT / "scenarios/valve.toml", "--hours=0.02"]
+SIMULATE_ARGUMENTS += ["--workers=1", "--set=fleet.enrolled_count=100", "--set=fleet.online_count=50"]
+REPORT_CHILD_PROGRAM = """
+from fleetgrad.reports.rollout.workers import _run_with_polars
+_run_with_polars(lambda: __import__("fleetgrad.reports.rollout.report"))
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "arguments",
+    [SIMULATE_ARGUMENTS, ["-m", "fleetgrad", "rollout", "report", "--help"], ["-c", REPORT_CHILD_PROGRAM]],
+    ids=["simulate", "report", "report_child"],
+)
+def test_command_ends_under_every_memory_limit(arguments, monkeypatch):
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    for megabytes in range(150, 450, 10):
+        limits = ["prlimit", f"--as={megabytes << 20}", "--cpu=20", "--core=0"]
+        exit_code = subprocess.run([*limits, sys.executable, *arguments], capture_output=True).returncode
+        assert exit_code != -signal.SIGKILL, f"it reached the limit of CPU time with {megabytes=}"

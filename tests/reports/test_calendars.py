@@ -1,0 +1,45 @@
+"""Which of the job's calendars a report uses."""
+
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.cli.rollout import _read_rollout
+from fleetgrad.config.environment import CalendarConfig
+from fleetgrad.coordinator.job import read_job
+from fleetgrad.reports.rollout.arms import find_experiment
+from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.rollout.report import create_report
+from tests.coordinator.test_job import update_job
+from tests.reports.meters import STARTS, Change
+from tests.server.operator_harness import ArchiveCluster
+
+
+def test_update_adds_past_events_but_changes_no_past_price(tmp_path, monkeypatch):
+    cluster, first_day = ArchiveCluster(tmp_path, monkeypatch), datetime.fromtimestamp(STARTS[0], UTC).date()
+    job = read_job(cluster.archive).config
+    history = {str(index): [Change(0, index < 10, 0.5)] for index in range(20)}
+    energies = np.tile(np.repeat(np.float32([1, 3]), 24), (20, 1))
+    readings = MeterReadings([*history], STARTS[:48], 3600, energies)
+
+    def report_after_update(hour_index, price, event_day):
+        (tmp_path / "tariff").write_text(f"start,price\n00:00,{price}")
+        (tmp_path / "events").write_text(f"start,end\n2026-07-{event_day} 16:00,2026-07-{event_day} 18:00")
+        files = {f"{name}_file": str(tmp_path / name) for name in ("tariff", "events")}
+        calendar = CalendarConfig("UTC", first_day, first_day + timedelta(days=4), **files)
+        with monkeypatch.context() as patch:
+            patch.setattr("time.time", lambda: float(STARTS[hour_index]))
+            update_job(cluster.archive, replace(job, environment=replace(job.environment, calendar=calendar)))
+        experiment = find_experiment(history, readings.names, STARTS[0], STARTS[48])
+        report = create_report(readings, experiment, UTC, *_read_rollout(cluster.operators[0])[1:])
+        return (
+            report.metrics["cost"].acting.value,
+            report.metrics["event_kw"].acting.value,
+            len(report.warnings),
+        )
+
+    assert report_after_update(5, 0.1, 13) == pytest.approx((4.8, 1, 0), rel=1e-4)
+    assert report_after_update(24, 0.2, 13) == pytest.approx((8.4, 1, 1), rel=1e-4)
+    assert report_after_update(72, 0.9, 14) == pytest.approx((8.4, 2, 1), rel=1e-4)
