@@ -282,3 +282,13 @@ def test_rounding_error_that_chaotic_dynamics_amplify_is_no_difference():
     assert np.abs(rounded - expected).max() > 0.1
     assert find_probe_difference(expected, rounded) == ""
     assert "step=0" in find_probe_difference(expected, run_logistic_map(0.3, 3.901))
+
+
+@pytest.mark.parametrize("penalty", [1e3, 1e9])
+def test_large_penalty_hides_no_change_of_the_other_rewards(penalty):
+    expected = np.random.default_rng(0).uniform(-0.01, 0, (3, 32, 32, 3)).astype(np.float32)
+    expected[:, -1, :, 1] = -penalty
+    assert not find_probe_difference(expected, expected * np.float32(1 + 1e-5))
+    actual = expected.copy()
+    actual[:, :-1, :, 1] *= 1.01
+    assert "the reward at step=0" in find_probe_difference(expected, actual)

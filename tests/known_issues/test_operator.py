@@ -1,3 +1,4 @@
+import os
 import shutil
 
 import pytest
@@ -17,6 +18,6 @@ def test_old_copy_does_not_replace_the_moved_directory_that_took_the_backup(tmp_
     shutil.copytree(*cluster.operators, dirs_exist_ok=True)
     backup._write_source(AdminClient(cluster.operators[0]), backup_directory := cluster.create_backup())
     cluster.run_command("agents", "revoke", "a")
-    cluster.operators[0].rename(tmp_path / "moved")
+    os.renames(cluster.operators[0], tmp_path / "other-disk" / "moved")
     with pytest.raises(InputError):
         cluster.restore_backup(backup_directory, operators=[1])

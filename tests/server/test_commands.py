@@ -2,6 +2,7 @@
 
 import base64
 import http.client
+import json
 import os
 import re
 import socket
@@ -290,6 +291,16 @@ def test_metrics_cover_the_alert_rules_and_the_manual_and_name_no_device(admin):
     names = {family.name + "_total" * (family.type == "counter") for family in families}
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "deploy/alerts/rules.yml").read_text())) <= names
     assert set(re.findall(r"fleetgrad_\w+", (ROOT / "docs/monitoring.md").read_text())) == names
+
+
+def test_rollout_change_is_logged_without_its_key(run, cluster):
+    def list_records():
+        paths = cluster.layout.directory.glob("*/replica.log")
+        lines = [line for path in paths for line in path.read_text().splitlines()]
+        return [json.loads(line) for line in lines if '"SetRollout"' in line]
+
+    run("rollout", "set", 1)
+    assert all("rollout" not in record for record in wait_until(list_records))
 
 
 def test_backup_age_counts_only_successful_backups(run, admin, tmp_path):

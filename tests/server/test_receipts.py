@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import shutil
 import time
 
 import msgspec
@@ -369,6 +370,30 @@ def test_receipts_directories_must_include_that_of_the_backup_if_it_has_moved(cl
     with pytest.raises(InputError, match="which took the backup, is missing"):
         cluster.restore_backup(backup_directory, operators=[1])
     cluster.restore_backup(backup_directory)
+
+
+@pytest.mark.parametrize("operators", [[], [1]])
+def test_renamed_directory_of_the_backup_must_be_passed_if_it_has_later_receipts(cluster, operators):
+    shutil.copytree(*cluster.operators, dirs_exist_ok=True)
+    backup._write_source(AdminClient(cluster.operators[0]), backup_directory := cluster.create_backup())
+    cluster.run_command("agents", "revoke", "a")
+    backup._write_source(AdminClient(cluster.operators[0]), last_directory := cluster.create_backup("last"))
+    cluster.operators[0] = cluster.operators[0].rename(cluster.root / "renamed")
+    with pytest.raises(InputError, match="renamed/receipts has later receipts"):
+        cluster.restore_backup(backup_directory, operators=operators)
+    assert cluster.restore_backup(backup_directory)["reapplied_revocation_count"] == 1
+    assert cluster.restore_backup(last_directory, operators=[])["skipped_receipts"] == []
+
+
+def test_missed_rollback_still_fails_the_restore_after_another_incomplete_restore(cluster):
+    change_weights(cluster)
+    backup_directory = cluster.create_backup()
+    cluster.run_command("training", "rollback", 0, operator=1)
+    cluster.restore_backup(backup_directory, operators=[0])
+    cluster.commit_version()
+    cluster.restore_backup(cluster.create_backup("second"), operators=[0])
+    with pytest.raises(InputError, match="lacked it: the rollback to version=0"):
+        cluster.restore_backup(cluster.create_backup("third"))
 
 
 def test_repeated_enrolment_after_an_incomplete_restore_does_not_silently_remove_a_label(cluster):

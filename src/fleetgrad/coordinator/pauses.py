@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback, RollbackPlan
-from fleetgrad.coordinator.rollback import RESTORE_REASON, create_rollback
+from fleetgrad.coordinator.rollback import RESTORE_REASON, create_rollback, is_chosen_rollback
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.learning.interface import StepResult
@@ -74,6 +74,6 @@ def create_planned_entry(committed: CommittedState) -> Rollback | OperatorPause 
             return OperatorPause("", plan) if is_due and not is_replaced else None
         if isinstance(entry.body, Rollback):
             is_restored |= entry.body.reason == RESTORE_REASON
-            is_rolled_back |= entry.body.reason != RESTORE_REASON or bool(entry.body.step.update)
+            is_rolled_back |= is_chosen_rollback(entry.body)
         is_replaced |= isinstance(entry.body, OperatorPause)
     return None

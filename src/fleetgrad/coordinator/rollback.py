@@ -12,6 +12,11 @@ _MAX_UPDATE_BYTES = MAX_ENTRY_BYTES - (16 << 10)
 """The remainder is for the reason, the optimizer's state and the entry's header."""
 
 
+def is_chosen_rollback(body: Rollback) -> bool:
+    """Return False for a restore that keeps the backup's weights."""
+    return body.reason != RESTORE_REASON or bool(body.step.update)
+
+
 def create_rollback(committed: CommittedState, source_version: int, reason: str) -> Rollback:
     """Return the entry body that gives the next version earlier weights, within the size limit of an entry.
 

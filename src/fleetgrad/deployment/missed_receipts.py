@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
-from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import format_labels, list_current_shares
+from fleetgrad.coordinator.rollback import RESTORE_REASON, is_chosen_rollback
 from fleetgrad.deployment.receipt_order import find_rollback_source
 from fleetgrad.server.admin.changes.devices import is_simulated_name
 from fleetgrad.server.admin.client.receipts import Receipt
@@ -98,7 +98,12 @@ def _check_restore(
         if history[-1].value != value and not _is_superseded(receipt, value, history, replay_indexes):
             yield receipt, name
     source_version = find_rollback_source(archive, receipts)
-    sources = [b.source_version for i, b in bodies.items() if i >= restore_index and isinstance(b, Rollback)]
+    sources = [
+        body.source_version
+        for index, body in bodies.items()
+        if isinstance(body, Rollback)
+        and (index == restore_index or (index > restore_index and is_chosen_rollback(body)))
+    ]
     digests = [archive.get_coefficients(v).digest for v in (source_version, sources[0]) if v is not None]
     if len(sources) == 1 and digests[0] != digests[-1]:
         receipt = next(r for r in reversed(receipts) if r.rollback_source_version == source_version)

@@ -1,7 +1,8 @@
 """Repeating the receipted changes that a backup lacks."""
 
+import glob
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -50,8 +51,21 @@ def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
     archive.append_entries([create_entry(archive.state, body, unix_time)])
 
 
+def _list_renamed_directories(missing_path: Path) -> list[Path]:
+    """Return the paths that differ from `missing_path` only in its first component that does not exist."""
+    ancestor = next(path for path in missing_path.parents if path.exists())
+    _, *parts = missing_path.relative_to(ancestor).parts
+    return sorted(ancestor.glob("/".join(["*", *map(glob.escape, parts)]))) if parts else []
+
+
+def _has_unread_changes(archive: Archive, receipts: dict[Path, Receipt], read_names: Container[str]) -> bool:
+    unread_files = ReceiptFiles({path: r for path, r in receipts.items() if path.name not in read_names}, [])
+    _, epochs = order_receipts(_remove_trial_receipts(archive, unread_files).receipts.values(), archive.state)
+    return any(epochs)
+
+
 def collect_receipts(
-    source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
+    archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
 ) -> ReceiptFiles:
     for directory in directories:
         if not directory.is_dir():
@@ -66,6 +80,12 @@ def collect_receipts(
             f"the receipt {source.receipt_name} of {source.receipts_directory}, "
             "which took the backup, is missing, and so may be later ones"
         )
+    if source and not source_paths:
+        failures += [
+            f"{source.receipts_directory}, which took the backup, is missing, and {path} has later receipts"
+            for path in _list_renamed_directories(Path(source.receipts_directory))
+            if _has_unread_changes(archive, read_receipts(path, public_keys)[0], unique_items)
+        ]
     return ReceiptFiles(dict(unique_items.values()), list(dict.fromkeys(failures)))
 
 

@@ -120,7 +120,7 @@ def restore_backup(
                     original.check_stopped(addresses)
                 public_key = original.find_public_key(private_key, backup_directory)
                 earlier_keys = record.earlier_public_keys if record else ()
-                files = collect_receipts(source, receipts_directories, (*earlier_keys, public_key))
+                files = collect_receipts(archive, source, receipts_directories, (*earlier_keys, public_key))
                 backup_version, now = archive.state.version, time.time()
                 backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
                 _check_clock(archive, now)

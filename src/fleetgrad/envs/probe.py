@@ -19,7 +19,8 @@ _MAX_STEP_COUNT = 1024
 _MAX_EPISODE_COUNT = 32
 _STEPS_PER_POPULATION = 2048
 _TOLERANCE = 1e-4
-"""Relative to the quantity's largest magnitude: about 1,000 roundings of a float32."""
+"""Relative to the value's scale: about 1,000 roundings of a float32."""
+_MAX_SCALE_TO_MEDIAN = 10.0
 _STRICT_STEP_COUNT = 16
 _MAX_ERROR_GROWTH = 100.0
 """Chaotic dynamics amplify rounding errors. After the strict steps, only a faster growth is a difference."""
@@ -78,12 +79,22 @@ def omit_simulator(probe: FloatArray) -> FloatArray:
     return probe
 
 
+def _compute_scales(values: FloatArray) -> FloatArray:
+    """Return each value's scale. A rare large value, such as a penalty, sets only its own."""
+    magnitudes = np.abs(values, dtype=np.float64)
+    if not magnitudes.any():
+        return np.ones_like(magnitudes)
+    typical_scale = min(magnitudes.max(), _MAX_SCALE_TO_MEDIAN * np.median(magnitudes[magnitudes > 0]))
+    scales: FloatArray = np.maximum(magnitudes, typical_scale)
+    return scales
+
+
 def find_probe_difference(expected: FloatArray, actual: FloatArray, has_error_growth: bool = True) -> str:
     """Describe the first difference that rounding cannot explain, or return an empty string."""
     if expected.shape != actual.shape:
         return f"the horizon gives step_count={actual.shape[1]}, expected {expected.shape[1]}"
-    magnitudes = np.abs(expected).max(axis=(0, 1, 2))
-    errors = np.abs(actual - expected.astype(np.float64)) / np.where(magnitudes > 0, magnitudes, 1)
+    scales = np.stack([_compute_scales(values) for values in np.moveaxis(expected, -1, 0)], axis=-1)
+    errors = np.abs(actual - expected.astype(np.float64)) / scales
     earlier_errors = np.roll(np.maximum.accumulate(errors.max(axis=3, keepdims=True), axis=1), 1, axis=1)
     earlier_errors[:, : _STRICT_STEP_COUNT if has_error_growth else None] = 0
     for index in map(tuple, np.argwhere(errors > np.maximum(_TOLERANCE, _MAX_ERROR_GROWTH * earlier_errors))):

@@ -156,6 +156,7 @@ class AdminService:
                         await self._releases.check_rollback(plan.body)
                     if await self._log.append(plan.result.head_index, plan.entry):
                         fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
+                        del fields["rollout"]  # has the secret key of the groups
                         logger.info("committed an administrator's entry", extra={"fields": fields})
                         return plan.result
                     await self._wait_for_index(plan.result.head_index)
