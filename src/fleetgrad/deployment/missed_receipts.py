@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
-from fleetgrad.coordinator.rollout import format_labels, list_current_shares
 from fleetgrad.coordinator.rollback import RESTORE_REASON, is_chosen_rollback
+from fleetgrad.coordinator.rollout import format_labels, list_current_shares
 from fleetgrad.deployment.receipt_order import find_rollback_source
 from fleetgrad.server.admin.changes.devices import is_simulated_name
 from fleetgrad.server.admin.client.receipts import Receipt
