@@ -3,6 +3,7 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 
 MAINTAINED_ETCD := build/etcd/etcd
+USE_MAINTAINED_ETCD := PATH="$(abspath $(dir $(MAINTAINED_ETCD))):$$PATH"
 PROMTOOL := build/prometheus/usr/bin/promtool
 
 # $(call run_pytest,BIN,N) starts one worker for every N cores, and at least two, each in its own network.
@@ -32,11 +33,11 @@ fault-test: recovery-test campaign-test
 recovery-test: default-etcd
 	$(call run_pytest,$(BIN),5) -m '(fault or cluster) and not campaign'
 
-campaign-test: default-etcd
-	$(BIN)/pytest --numprocesses $$(($$(nproc) / 6)) --dist worksteal -m campaign
+campaign-test: $(INSTALLED) $(MAINTAINED_ETCD)
+	$(USE_MAINTAINED_ETCD) $(BIN)/pytest --numprocesses $$(($$(nproc) / 6)) --dist worksteal -m campaign
 
 maintained-etcd-test: $(INSTALLED) $(MAINTAINED_ETCD)
-	PATH="$(abspath $(dir $(MAINTAINED_ETCD))):$$PATH" $(call run_pytest,$(BIN),6) -m cluster
+	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),6) -m cluster
 
 # The tests that exercise libraries, on the oldest version that pyproject.toml allows of each direct dependency.
 lower-bounds-test: default-etcd
