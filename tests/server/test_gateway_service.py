@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from fleetgrad.coordinator.entries import Enrolment
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.updates import UpdateSource
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Query, RefusalReason
@@ -187,6 +188,20 @@ def test_unknown_agent_ids_are_dropped_with_one_query_per_batch(worker):
     with patch.object(agents, "find_agents", wraps=agents.find_agents) as find_agents:
         asyncio.run(run_test())
     assert [len(call.args[1]) for call in find_agents.call_args_list] == [64] * 10 + [1, 1]
+
+
+def test_first_request_is_served_if_the_archive_gets_its_enrolment_only_afterwards(worker):
+    async def run_test():
+        worker.client = Client(worker.coordinator, "new-device")
+        async with worker.run_service():
+            replies = worker.send_request(worker.service.admission.receive_datagram, fetch=Fetch(0))
+            await await_condition(lambda: not len(worker.service.admission))
+            worker.coordinator.commit(Enrolment([worker.client.device]))
+            async with run_in_background(worker.confirm_heads()):
+                await await_condition(lambda: replies)
+        assert replies[0].part.target_version == 0
+
+    asyncio.run(run_test())
 
 
 @pytest.mark.parametrize("method_name", ["receive_datagram", "answer_exchanges"])

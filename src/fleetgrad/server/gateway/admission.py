@@ -17,6 +17,8 @@ MAX_FIRST_CONTACTS = 20_000
 """A few seconds of work. After a longer wait the agent has already tried another replica."""
 _LOOKUP_BATCH_SIZE = 64
 """In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
+_MAX_UNKNOWN_CONTACTS = 256
+"""Requests whose enrolment may not be in this archive yet. Further ones are dropped at once."""
 
 Receive = Callable[[bytes, str, Send, bool], None]
 """Takes (datagram, host, send, has_connection)."""
@@ -31,6 +33,7 @@ class AdmissionQueue:
         self._unchecked: deque[tuple[int, _Arrival]] = deque()
         """With the agent ID that each one claims."""
         self._enrolled: deque[_Arrival] = deque()
+        self._unknown: list[tuple[int, _Arrival]] = []
         self._has_first_contacts = asyncio.Event()
 
     def __len__(self) -> int:
@@ -71,6 +74,23 @@ class AdmissionQueue:
         for agent_id, arrival in batch:
             if agent_id in records:
                 self._enrolled.append(arrival)
+            elif len(self._unknown) < _MAX_UNKNOWN_CONTACTS:
+                self._unknown.append((agent_id, arrival))
+            else:
+                self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
+
+    def take_unknown(self) -> list[tuple[int, _Arrival]]:
+        """Return the requests with unknown IDs. Confirm the head, and pass them to `recheck_unknown`."""
+        batch, self._unknown = self._unknown, []
+        return batch
+
+    def recheck_unknown(self, batch: list[tuple[int, _Arrival]], has_archive_changed: bool) -> None:
+        agent_ids = [agent_id for agent_id, _ in batch]
+        records = self._agents.find_agents("agent_id", agent_ids) if batch and has_archive_changed else {}
+        for agent_id, arrival in batch:
+            if agent_id in records:
+                self._enrolled.append(arrival)
+                self._has_first_contacts.set()
             else:
                 self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
 

@@ -65,6 +65,8 @@ class GatewayService:
         """The exchanges that waited for a round which is now committed."""
         self._arrival_counts: dict[bytes, int] = {}
         """At the time of the last early pull, by its `pull_id`."""
+        self._batch_head_index = follower.state.head_index
+        """The archive's head when the last batch was fixed."""
         self._is_confirmed = False
         self._refusal_reason: RefusalReason | None = None
         """Set after a failed confirmation. Requests are refused at once until one succeeds."""
@@ -114,8 +116,10 @@ class GatewayService:
 
     async def _serve_batch(self) -> None:
         # The batch is fixed first: a confirmation that started before a request says nothing about it.
-        batch = self._gateway.take_unconfirmed()
+        batch, unknown_batch = self._gateway.take_unconfirmed(), self.admission.take_unknown()
+        previous_head_index, self._batch_head_index = self._batch_head_index, self._follower.state.head_index
         reason = await self._synchronize_archive()
+        self.admission.recheck_unknown(unknown_batch, self._follower.state.head_index > previous_head_index)
         if reason != self._refusal_reason:
             if reason is None:
                 logger.info("serving requests again")
