@@ -50,6 +50,7 @@ from fleetgrad.server.supervisor.reports import (
     ReplicaReport,
     ReplicaState,
     fetch_replica_reports,
+    fetch_timed_reports,
 )
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit, set_connection_timeouts
@@ -181,8 +182,8 @@ class EtcdMember:
             self._mark_stopped()
             if exit_code >= 0 and not find_missing_resource(self._config):
                 self._watchdog.record_failure()
-        peers, status, archive = await asyncio.gather(
-            fetch_replica_reports(self._session, self._config.peers),
+        responses, status, archive = await asyncio.gather(
+            fetch_timed_reports(self._session, self._config.peers),
             self._fetch_status(),
             self._archiver.fetch_status(),
         )
@@ -190,13 +191,14 @@ class EtcdMember:
             wait_seconds = self._wait_meter.measure_wait_seconds(pid)
             for watchdog in (self._watchdog, self._hang_watchdog, self._connection_watchdog):
                 watchdog.record_cpu_wait(wait_seconds)
-        foreign_names = [peer.name for peer in peers if is_foreign_peer(self.report, peer)]
-        peers = [peer for peer in peers if peer.name not in foreign_names]
+        foreign_names = [peer.name for peer, _ in responses if is_foreign_peer(self.report, peer)]
+        peers = [peer for peer, _ in responses if peer.name not in foreign_names]
         self.report = replace(
             self.report,
             position=None if self._has_peer_disk else await asyncio.to_thread(self._wal.read_position),
             archive=archive,
             peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
+            peer_response_seconds={peer.name: seconds for peer, seconds in responses},
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )

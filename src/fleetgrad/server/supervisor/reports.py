@@ -2,6 +2,7 @@
 
 import asyncio
 import enum
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -81,6 +82,8 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     server_key_digest: str = ""
     """Empty if the replica cannot load its key, and before release 0.7.0."""
     is_disconnected_non_voter: bool = False
+    peer_response_seconds: dict[str, float] = {}
+    """The duration of the last request for each peer's report, if it succeeded."""
 
     @property
     def process_problem(self) -> str:
@@ -119,8 +122,17 @@ async def fetch_replica_reports(
     session: aiohttp.ClientSession, replicas: Sequence[ReplicaEndpoints], timeout_seconds: float = 1.0
 ) -> list[ReplicaReport]:
     """Return the reports of the supervisors that answer in time. `session` needs a replica's certificate."""
-    urls = [replica.format_url(replica.supervisor_port) + REPORT_PATH for replica in replicas]
-    reports = await asyncio.gather(
-        *(fetch_document(session, url, ReplicaReport, timeout_seconds) for url in urls)
-    )
-    return [r for r, replica in zip(reports, replicas, strict=True) if r and r.name == replica.name]
+    return [report for report, _ in await fetch_timed_reports(session, replicas, timeout_seconds)]
+
+
+async def fetch_timed_reports(
+    session: aiohttp.ClientSession, replicas: Sequence[ReplicaEndpoints], timeout_seconds: float = 1.0
+) -> list[tuple[ReplicaReport, float]]:
+    """Like `fetch_replica_reports`, with each response time in seconds."""
+
+    async def fetch_report(replica: ReplicaEndpoints) -> tuple[ReplicaReport, float] | None:
+        url, start_time = replica.format_url(replica.supervisor_port) + REPORT_PATH, time.monotonic()
+        report = await fetch_document(session, url, ReplicaReport, timeout_seconds)
+        return (report, time.monotonic() - start_time) if report and report.name == replica.name else None
+
+    return [result for result in await asyncio.gather(*map(fetch_report, replicas)) if result]

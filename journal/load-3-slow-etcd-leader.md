@@ -1,0 +1,22 @@
+# load-3: a slow link at etcd's leader made the intact majority refuse every request
+
+**Found by** a model tester of the cluster under load.
+
+**How it showed.** With a delay of 0.45 s each way on the leader's links, the other two replicas refused 160 of 160 fetches each in 80 s. The watchdogs of one
+stopped its healthy etcd three times, and deleted its directory.
+
+**Cause.** The leader's heartbeats arrived at regular intervals, so no election started. A follower's confirmation takes two round trips, which exceeded its timeout.
+
+**Fix.** Each supervisor reports its peers' response times. A leader's supervisor that has had no majority within the election timeout for 4 s fetches their reports
+with a long timeout. If they form a fast majority without it, it pauses its etcd for three election timeouts, and they elect another leader.
+
+**Rejected by reading.** etcd abandons a transfer of the leadership after one election timeout, which is less than the round trip. A restart needs a new verification
+over the slow link. Yielding after slow commits alone could leave no leader when all links are slow.
+
+**Test.** `tests/cluster/test_slow_leader.py`. In three consecutive trials of the tester's script, with 0.45, 0.8 and 0.45 s, each intact replica served 32, 28 to
+29, and 21 to 24 of 40 fetches in the 20 s that include the change of leader. No directory was deleted.
+
+**What remains.** Requests are refused until the leader has changed. A delay of over 0.5 s each way looks like a partition to the connection watchdog. So in the third
+trial, which followed such a delay, it restarted each etcd once, and that moved the leadership. Peers of release 0.6.0 report no response times.
+
+**Cost.** No further request while the leader is fast. A leader whose supervisor alone is slow or cut off causes one election.
