@@ -197,3 +197,10 @@ def test_replaced_learner_is_freed_without_the_cycle_collector():
         assert simulator() is None
     finally:
         gc.enable()
+
+
+def test_worse_version_rarely_becomes_trusted_if_a_few_episodes_have_most_of_the_loss():
+    state, trusted = OptimizerState(9, 0, 5, 5), np.ones(256)
+    samples = np.random.default_rng(0).lognormal(-2, 2, (2000, 256)) - 0.9  # their mean is 0.1
+    checks = [check_version(state, 9, np.array([trusted - losses, trusted, trusted])) for losses in samples]
+    assert np.mean([check.state.trusted_version == 5 for check in checks]) >= CONFIDENCE

@@ -77,12 +77,12 @@ def check_version(state: OptimizerState, version: int, returns: FloatArray) -> V
     unexplained_loss = loss - (max([trusted, *opposite]) - trusted)
     is_safe = unexplained_loss + standard_error <= _SAFE_LOSS_RATIO * tolerance
     fallback_version = state.trusted_version if trusted > first else state.first_version
+    loss_bound = (loss + margin + _estimate_unseen_loss(returns[2] - returns[0])) / magnitude
     state = state._replace(
-        trusted_version=version if loss + margin < 0 else state.trusted_version,
+        trusted_version=version if loss_bound < 0 else state.trusted_version,
         safe_version=version if is_safe else state.safe_version,
     )
     loss_ratio = max(unexplained_loss - margin, 0) / tolerance
-    loss_bound = (loss + margin + _estimate_unseen_loss(returns[2] - returns[0])) / magnitude
     return VersionCheck(state, loss_ratio, loss_bound, fallback_version)
 
 
