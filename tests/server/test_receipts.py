@@ -299,9 +299,43 @@ def test_first_rollout_of_a_cluster_keeps_its_key(tmp_path, monkeypatch):
     cluster.restore_backup(backup_directory)
     assert cluster.archive.state.rollout.key == expected_key
     downgrade_receipts(cluster)
-    cluster.restore_backup(backup_directory)
+    with pytest.raises(InputError, match="lacks the rollout's key"):
+        cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--skip-failed-receipts")
     entries = [e for e in cluster.archive.iterate_admin_entries() if isinstance(e.body, Rollout)]
     assert min(entry.unix_time for entry in entries) > unix_time
+
+
+def test_keyless_rollout_receipt_takes_the_key_of_a_later_one(tmp_path, monkeypatch):
+    monkeypatch.setattr(creation, "create_rollout", lambda fraction: None)
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    backup_directory = cluster.create_backup()
+    cluster.run_command("rollout", "set", "0.25")
+    downgrade_receipts(cluster)
+    cluster.run_command("rollout", "set", "0.5")
+    expected_key = cluster.archive.state.rollout.key
+    cluster.restore_backup(backup_directory)
+    assert cluster.archive.state.rollout.key == expected_key
+
+
+def test_keyless_rollout_receipts_without_a_partial_share_need_no_key(tmp_path, monkeypatch):
+    monkeypatch.setattr(creation, "create_rollout", lambda fraction: None)
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    backup_directory = cluster.create_backup()
+    for fraction in ("0", "1"):
+        cluster.run_command("rollout", "set", fraction)
+    downgrade_receipts(cluster)
+    assert cluster.restore_backup(backup_directory)["skipped_receipts"] == []
+
+
+def test_key_reuse_in_a_receipt_without_reuses_keys_fails_the_restore(cluster):
+    backup_directory, first_key = cluster.create_backup(), cluster.read_state()[0]["a"].public_key
+    cluster.run_command(*create_rotation())
+    cluster.restore_backup(backup_directory)
+    cluster.run_command("agents", "rotate-key", "a", "--public-key", first_key, "--reuse-keys")
+    downgrade_receipts(cluster)
+    with pytest.raises(InputError, match="the key of 'a'"):
+        cluster.restore_backup(backup_directory)
 
 
 def test_later_receipt_under_a_replaced_server_key_fails_the_restore(cluster):

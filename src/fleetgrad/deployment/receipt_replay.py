@@ -118,6 +118,8 @@ class _Replayer:
 
     def __init__(self, archive: Archive, receipts: Sequence[Receipt]) -> None:
         self._archive = archive
+        rollouts = [archive.state.rollout, *(receipt.rollout for receipt in receipts), create_rollout(1.0)]
+        self._rollout_key = next(rollout.key for rollout in rollouts if rollout and rollout.key)
         self._first_devices = {d.name: d for receipt in reversed(receipts) for d in receipt.enrolled_devices}
         self._replaced_values = defaultdict[str, set[object]](set)
         self._outdated_values = defaultdict[str, set[object]](set)
@@ -174,15 +176,15 @@ class _Replayer:
             self.enrolled_names.update(device.name for device in changes)
 
     def _set_rollout(self, rollout: Rollout, unix_time: float) -> None:
-        key = (self._archive.state.rollout or rollout).key or create_rollout(1.0).key
-        append_body(self._archive, replace(rollout, key=key), unix_time)
+        append_body(self._archive, replace(rollout, key=self._rollout_key), unix_time)
         seen_labels = [share.labels for share in rollout.label_shares]
         self._unseen_exclusions = [labels for labels in self._unseen_exclusions if labels not in seen_labels]
 
     def apply_receipt(self, receipt: Receipt, unix_time: float) -> list[str]:
         """Return a description of each change that cannot be applied."""
         archive, names = self._archive, receipt.revoked_names or receipt.quarantine_names
-        self._enrol_devices(receipt.enrolled_devices, receipt.reuses_keys, unix_time)
+        # Before release 0.7.0, the receipt of an enrolment had neither `unix_time` nor `reuses_keys`.
+        self._enrol_devices(receipt.enrolled_devices, receipt.reuses_keys or not receipt.unix_time, unix_time)
         # An interrupted enrolment gets its receipt only when it is repeated, which may be after this one.
         late_names = sorted((self._first_devices.keys() & names) - self._find_devices(names).keys())
         self._enrol_devices([self._first_devices[name] for name in late_names], False, unix_time)
@@ -233,6 +235,21 @@ def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], 
     ]
 
 
+def _find_lost_groups(archive: Archive, epochs: Sequence[Sequence[Receipt]]) -> list[tuple[Receipt, str]]:
+    """Describe each share between 0 and 1 whose key is neither in the backup nor in its epoch's receipts."""
+    receipts = next((epoch for epoch in epochs if any(receipt.rollout for receipt in epoch)), ())
+    if archive.state.rollout or any(receipt.rollout and receipt.rollout.key for receipt in receipts):
+        return []
+    return [
+        (receipt, f"the groups of fraction={fraction}")
+        for epoch in epochs
+        for receipt in epoch
+        if (rollout := receipt.rollout) and not rollout.key
+        for fraction in sorted({rollout.fraction, *(share.fraction for share in rollout.label_shares)})
+        if 0 < fraction < 1
+    ]
+
+
 def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> Replay:
     """Append the receipts that follow `archive`, in their original order and with their original times."""
     files = _remove_trial_receipts(archive, files)
@@ -243,7 +260,7 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
     receipts = [receipt for epoch in epochs for receipt in epoch]
     # Times must not decrease for `rollout report`, so a receipt without one takes that of its successor.
     unix_times, min_unix_time = [unix_time], archive.entries.read_entry(archive.head_index).unix_time
-    if not archive.state.rollout and any(r.rollout and not r.rollout.key for r in receipts):
+    if lost_groups := _find_lost_groups(archive, epochs):
         min_unix_time = unix_time  # a new key selects other devices, which did not act at those times
     for receipt in reversed(receipts):
         unix_times.append(min(max(receipt.unix_time or unix_time, min_unix_time), unix_times[-1]))
@@ -264,6 +281,7 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
         replayer.revocation_count,
         files.failures
         + _describe_failures(files, unapplied_changes, "the enrolment's receipt is missing")
+        + _describe_failures(files, lost_groups, "it lacks the rollout's key, so other devices would act")
         + _describe_failures(files, conflicts, "it undoes a change that its cluster may have lacked")
         + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it"),
     )
