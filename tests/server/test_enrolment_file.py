@@ -34,3 +34,24 @@ def test_labels_without_a_header_are_refused_but_row_numbers_are_not(enrol_text)
 
 def test_decomposed_accent_stays_in_a_label_key(enrol_text):
     assert enrol_text("name,Re\u0301gion\na,sud")["r\u00e9gion"] == "sud"
+
+
+@pytest.mark.parametrize("name", ["1.00889E+21", "1,00889E+21", "1E+21", "1.00889e+21"])
+def test_name_in_exponent_notation_is_refused(enrol_text, name):
+    with pytest.raises(InputError, match=r"line 2, .*exponent notation"):
+        enrol_text(f"name;site\n{name};south\n{name};south")
+
+
+def test_hexadecimal_name_is_not_exponent_notation(tmp_path, monkeypatch):
+    cluster, names = ArchiveCluster(tmp_path, monkeypatch), {"100889E21", "1e21", "1.2"}
+    cluster.run_command("agents", "enrol", cluster.write_devices(dict.fromkeys(names, "north")))
+    assert cluster.read_state()[0].keys() == names
+
+
+def test_two_spellings_of_a_label_key_must_have_one_value(tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "south"}))
+    with pytest.raises(InputError, match="key='site' has two values"):
+        cluster.run_command("agents", "revoke", "--label", "Site=north", "--label", "site=south")
+    cluster.run_command("agents", "revoke", "--label", "Site=north", "--label", "site=north")
+    assert [name for name, device in cluster.read_state()[0].items() if device.is_revoked] == ["a"]

@@ -60,14 +60,18 @@ def add_address_options(command: Callable[..., None]) -> Callable[..., None]:
     return run_command
 
 
+def _add_assignment(assignments: dict[str, str], key: str, value: str) -> None:
+    if assignments.setdefault(key, value) != value:
+        raise InputError(f"key={key!r} has two values: {assignments[key]!r} and {value!r}")
+
+
 def parse_assignments(texts: list[str] | None) -> dict[str, str]:
     assignments: dict[str, str] = {}
     for text in texts or []:
         key, separator, value = (part.strip() for part in text.partition("="))
         if not (key and separator and value):
             raise InputError(f"{text!r} is not of the form key=value")
-        if assignments.setdefault(key, value) != value:
-            raise InputError(f"key={key!r} has two values: {assignments[key]!r} and {value!r}")
+        _add_assignment(assignments, key, value)
     return assignments
 
 
@@ -75,7 +79,7 @@ def parse_labels(texts: list[str] | None, client: AdminClient) -> dict[str, str]
     """Normalize each label as `agents enrol` does, unless a device has exactly that label."""
     labels: dict[str, str] = {}
     for key, value in parse_assignments(texts).items():
-        label, normalized_label = {key: value}, {normalize_name(key): unicodedata.normalize("NFC", value)}
-        is_exact = label == normalized_label or any(client.iterate_devices(label, page_size=1))
-        labels |= label if is_exact else normalized_label
+        label, normalized_label = (key, value), (normalize_name(key), unicodedata.normalize("NFC", value))
+        is_exact = label == normalized_label or any(client.iterate_devices({key: value}, page_size=1))
+        _add_assignment(labels, *(label if is_exact else normalized_label))
     return labels

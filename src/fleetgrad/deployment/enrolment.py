@@ -23,6 +23,7 @@ from fleetgrad.server.admin_client import AdminClient
 
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
 _PUBLIC_KEY_COLUMN_PATTERN = re.compile("pub(lic)?_?key")
+_EXPONENT_PATTERN = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
 _MAX_UNSORTED_DEVICE_COUNT = 100_000
 """Above this, devices are enrolled in agent ID order, so that each entry rewrites few pages of the archive's
 index instead of all of them (journal/admin-writes.md). Below it, they keep the order of the file."""
@@ -138,6 +139,11 @@ def enrol_from_file(
             # An unchanged device is sent too: an interrupted run may have committed it without a receipt.
             changes.append(Device(name, public_key, labels))
             updated_count += public_key != enrolled_key or labels != record.labels
+        elif _EXPONENT_PATTERN.fullmatch(name):
+            problem = (
+                "a spreadsheet rounded this to exponent notation; format the column as text and refill it"
+            )
+            raise table.create_error(row_index, "name", problem)
         elif device.public_key:
             changes.append(device)
         elif problem := device_rows.find_problem(row_index):
