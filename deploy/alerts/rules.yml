@@ -43,6 +43,17 @@ groups:
           summary: "{{ $labels.instance }} does not serve agents, although the cluster has a quorum."
           runbook: docs/runbook.md#fleetgradreplicanotready
 
+      - alert: FleetgradStorageNotReady
+        # A storage-only replica serves no metrics, so only its peers can report it.
+        expr: >-
+          max by (job, replica) (fleetgrad_storage_ready) == 0
+          and on (job) max by (job) (fleetgrad_has_quorum) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} does not vote or store, although the cluster has a quorum."
+          runbook: docs/runbook.md#fleetgradstoragenotready
+
       - alert: FleetgradRoundOverdue
         expr: >-
           min by (job) (fleetgrad_round_overdue_seconds) > 10

@@ -45,6 +45,19 @@ tests:
         eval_time: 23m
         exp_samples: [{labels: '{alertname="FleetgradNotMonitored"}', value: 1}]
 
+  - name: a storage-only replica is unreachable for one peer, and later for both
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad", instance="a"}', values: 1x40}
+      - {series: 'fleetgrad_storage_ready{job="fleetgrad", instance="a", replica="a"}', values: 1x40}
+      - {series: 'fleetgrad_storage_ready{job="fleetgrad", instance="a", replica="c"}', values: 0x40}
+      - {series: 'fleetgrad_storage_ready{job="fleetgrad", instance="b", replica="c"}', values: 1x19 0x20}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="FleetgradStorageNotReady"}', eval_time: 19m, exp_samples: []}
+      - expr: count by (replica) (ALERTS{alertname="FleetgradStorageNotReady", alertstate="firing"})
+        eval_time: 26m
+        exp_samples: [{labels: '{replica="c"}', value: 1}]
+
   - name: one fault per job
     interval: 1m
     input_series:

@@ -105,6 +105,18 @@ def test_storage_only_replica_is_named_and_verified(tmp_path):
 
 @pytest.mark.cluster
 @pytest.mark.fault
+def test_serving_replica_exports_the_state_of_a_storage_only_replica(tmp_path):
+    prefixes = {"replica-2": ["sh", "-c", 'exec "$@" --storage-only', "sh"]}
+    with LocalCluster(tmp_path / "cluster", JOB, command_prefixes=prefixes) as cluster:
+        replica = AdminClient(cluster.layout.directory).replicas[0]
+        series = 'fleetgrad_storage_ready{replica="replica-2"}'
+        wait_until(lambda: f"{series} 1.0" in fetch_public_page(replica, "/metrics")[1])
+        cluster.kill_replicas("replica-2")
+        wait_until(lambda: f"{series} 0.0" in fetch_public_page(replica, "/metrics")[1])
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
 def test_learner_that_reaches_more_gateways_takes_over(tmp_path):
     cluster = LocalCluster(tmp_path / "cluster", JOB)
     first, second, third = cluster.configs["replica-0"].replicas

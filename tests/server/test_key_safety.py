@@ -153,7 +153,9 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
         admin.set_rollout(0, {"type": "hospital"})
         admin.set_rollout(0.01)
         expected_rollout = replace(admin.get_rollout(), fraction=0.0, reason=RESTORE_REASON)
-        expected_devices = list(admin.iterate_devices({}))
+        expected_devices = [
+            replace(d, lacks_rollback=True, is_permitted=True) for d in admin.iterate_devices({})
+        ]
         with pytest.raises(InputError, match="replica-0 of the backup's cluster still runs"):
             run_command(tmp_path / "complete", *restore)
 

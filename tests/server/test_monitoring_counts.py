@@ -35,8 +35,10 @@ class ReportingFleet:
         data = encode_reports(sessions, max(session.report_time for session in sessions), 1.0, 1000.0, True)
         self.reports.add_records(data, time.time() - age_seconds)
 
-    def summarize_devices(self, rollback_time=0.0):
-        return RolloutCensus(self.reports).update_summary(self.coordinator.archive, rollback_time)
+    def summarize_devices(self, rollback_time=0.0, restore_time=0.0):
+        return RolloutCensus(self.reports).update_summary(
+            self.coordinator.archive, rollback_time, restore_time
+        )
 
 
 @pytest.mark.parametrize("sends_fetch", [False, True])
@@ -81,6 +83,21 @@ def test_device_without_a_fetch_since_the_rollback_is_not_on_the_latest_version(
     summary = fleet.summarize_devices(rollback_time=time.time() - 300)
     assert summary.activity_counts == {"latest_version": 1, "older_version": 1}
     assert (summary.rolled_back_count, summary.online_activity_counts) == (1, {"latest_version": 1})
+
+
+@pytest.mark.parametrize(("age_seconds", "expected_count"), [(LEASE_SECONDS - 60, 1), (LEASE_SECONDS + 1, 0)])
+def test_device_is_unstopped_after_a_restore_until_it_fetches_or_a_lease_ends(
+    tmp_path, age_seconds, expected_count
+):
+    fleet, restore_time = ReportingFleet(tmp_path), time.time() - age_seconds
+    fleet.reports = DeviceReports(tmp_path / "restored", [], None)
+    fleet.set_rollout(0.0)
+    fleet.coordinator.clients[0].request(
+        1, fetch=Fetch(0), report=DeviceReport(DeviceActivity.OFF, (0, 6, 0))
+    )
+    fleet.collect_reports(1)
+    summary = fleet.summarize_devices(restore_time, restore_time)
+    assert summary.unstopped_count == summary.rolled_back_count == expected_count
 
 
 def test_metrics_have_every_outcome_that_a_round_can_commit():

@@ -15,11 +15,14 @@ from fleetgrad.storage.archive import Archive
 _READ_ERRORS = (FleetgradError, sqlite3.Error, ValueError, TypeError)
 
 
-def _begins_cluster(entry: Entry) -> bool:
+def is_restore_entry(entry: Entry) -> bool:
     """An operator's rollback can have the reason of a restore, but not its version number."""
-    if isinstance(entry.body, Rollback):
-        return entry.body.reason == RESTORE_REASON and entry.body.step.version == int(entry.unix_time * 1000)
-    return isinstance(entry.body, Genesis)
+    body, version = entry.body, int(entry.unix_time * 1000)
+    return isinstance(body, Rollback) and body.reason == RESTORE_REASON and body.step.version == version
+
+
+def _begins_cluster(entry: Entry) -> bool:
+    return is_restore_entry(entry) or isinstance(entry.body, Genesis)
 
 
 def read_cluster_id(archive_path: Path) -> str:

@@ -94,7 +94,8 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     lacks_rollback: bool = False
     """True if the last rollback followed that fetch. `activity` is then never `latest_version`."""
     is_permitted: bool = False
-    """True if the reply to that fetch permitted the device to act, and its lease has not expired."""
+    """True if the reply to that fetch permitted the device to act, and its lease has not expired.
+    For one lease after a restore, this and `lacks_rollback` are also True for a device without a report."""
 
 
 class DeviceCounts(msgspec.Struct, kw_only=True):

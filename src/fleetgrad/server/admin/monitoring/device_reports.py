@@ -123,11 +123,12 @@ class DeviceReports:
             await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
 
     def read_rows(
-        self, agent_indexes: IntArray, time_scale: float, rollback_time: float
+        self, agent_indexes: IntArray, time_scale: float, rollback_time: float, restore_time: float = 0.0
     ) -> tuple[Rows, BoolArray, BoolArray, BoolArray]:
         """Return (reports, is_online, lacks_rollback, is_permitted). A device is off after its lease.
 
-        `rollback_time` is the Unix time of the last rollback, or 0.
+        `rollback_time` and `restore_time` are the Unix times of the last rollback and restore, or 0.
+        A restore loses the reports, so a device without one may hold a lease of the original cluster.
         """
         rows = self._extend_rows(int(agent_indexes.max(initial=0)) + 1)[agent_indexes]
         ages = time.time() - rows["unix_time"]
@@ -140,13 +141,20 @@ class DeviceReports:
         rows["activity"][lacks_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
             DeviceActivity.OLDER_VERSION
         )
-        return rows, ages * time_scale < _ONLINE_SECONDS, lacks_rollback, is_permitted
+        may_hold_lease = (rows["unix_time"] == 0) & (time.time() < restore_time + LEASE_SECONDS)
+        is_online = ages * time_scale < _ONLINE_SECONDS
+        return rows, is_online, lacks_rollback | may_hold_lease, is_permitted | may_hold_lease
 
     def add_reports(
-        self, devices: list[DeviceRecord], time_scale: float, rollback_time: float = 0.0
+        self,
+        devices: list[DeviceRecord],
+        time_scale: float,
+        rollback_time: float = 0.0,
+        restore_time: float = 0.0,
     ) -> list[DeviceRecord]:
         agent_indexes = np.array([device.agent_index for device in devices], np.int64)
-        columns = [column.tolist() for column in self.read_rows(agent_indexes, time_scale, rollback_time)]
+        arrays = self.read_rows(agent_indexes, time_scale, rollback_time, restore_time)
+        columns = [array.tolist() for array in arrays]
         return [
             msgspec.structs.replace(
                 device,
@@ -158,7 +166,7 @@ class DeviceReports:
                 is_permitted=is_permitted,
             )
             if unix_time
-            else device
+            else msgspec.structs.replace(device, lacks_rollback=lacks_rollback, is_permitted=is_permitted)
             for device, (unix_time, release, activity, _), is_online, lacks_rollback, is_permitted in zip(
                 devices, *columns, strict=True
             )

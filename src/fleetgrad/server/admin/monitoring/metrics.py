@@ -13,6 +13,7 @@ from fleetgrad.server.admin.documents import DeviceCounts, RolloutSummary
 from fleetgrad.server.admin.monitoring.round_statistics import StatisticsSnapshot
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.server.supervisor.reports import ReplicaReport, ReplicaState
 
 OUTCOMES = ("applied", "filtered", "stale", "superseded", "quarantined", "malformed")
 
@@ -50,6 +51,7 @@ class ReplicaMetrics(Collector):
     statistics: StatisticsSnapshot
     rollout: RolloutSummary | None
     workers: list[GatewayStatus | None]
+    replica_reports: dict[str, ReplicaReport | None]
     has_quorum: bool
     is_leader: bool
     has_job_problem: bool
@@ -78,6 +80,16 @@ class ReplicaMetrics(Collector):
         is_ready = all(worker and not worker.refusal_reason for worker in self.workers)
         yield _create_gauge("has_quorum", "1 if a majority confirmed the head.", self.has_quorum)
         yield _create_gauge("ready", "1 if every gateway worker serves agents.", is_ready)
+        yield _create_family(
+            GaugeMetricFamily,
+            "storage_ready",
+            "1 if the named replica answers this one, votes and runs its archiver.",
+            ["replica"],
+            [
+                ([name], bool(report and report.state is ReplicaState.READY and report.archive))
+                for name, report in self.replica_reports.items()
+            ],
+        )
         yield _create_gauge("is_leader", "1 if this replica's learner is elected.", self.is_leader)
         yield _create_gauge(
             "job_mismatch", "1 if this replica cannot reproduce the committed job.", self.has_job_problem

@@ -135,15 +135,16 @@ class Monitor:
         async with self._events_lock:
             return await self._reader.run_query(self._events.update_events)
 
-    async def find_rollback_time(self) -> float:
-        """Return the Unix time of the last rollback or restore, or 0."""
+    async def find_rollback_times(self) -> tuple[float, float]:
+        """Return the Unix times of (the last rollback or restore, the last restore), each 0 if absent."""
         events = await self._update_events()
-        return next((event.unix_time for event in events if event.action == "rollback"), 0.0)
+        rollback_time = next((event.unix_time for event in events if event.action == "rollback"), 0.0)
+        return rollback_time, self._events.restore_time
 
     async def _update_census(self) -> None:
         await self._reports.collect_reports()
-        rollback_time = await self.find_rollback_time()
-        self._rollout = await self._reader.run_query(self._census.update_summary, rollback_time)
+        unix_times = await self.find_rollback_times()
+        self._rollout = await self._reader.run_query(self._census.update_summary, *unix_times)
 
     async def _summarize_rollout(self) -> RolloutSummary | None:
         """Return the previous summary, if any, while a large fleet's census would make a scrape time out."""
@@ -187,8 +188,8 @@ class Monitor:
         head_index = None
         with contextlib.suppress(EtcdError):
             head_index = await self._log.confirm_head()
-        report, workers, leader, statistics, rollout, commit_unix_time = await asyncio.gather(
-            self._collector.fetch_report(self._config.address),
+        reports, workers, leader, statistics, rollout, commit_unix_time = await asyncio.gather(
+            self._collector.fetch_reports(),
             self._collector.fetch_workers(self._config.address),
             self._collector.fetch_leader_name(),
             self._update_statistics(),
@@ -198,12 +199,13 @@ class Monitor:
         device_counts = await self._reader.run_query(count_devices)
         rollback = next((event for event in await self._update_events() if event.is_automatic), None)
         state, points = self._follower.state, self._evaluator.points
-        archive_path = self._config.archive_path
+        archive_path, report = self._config.archive_path, reports[self._config.name]
         metrics = ReplicaMetrics(
             state=state,
             statistics=statistics if includes_labels else statistics._replace(labels=[]),
             rollout=rollout if includes_labels or not rollout else replace(rollout, labels=[]),
             workers=workers,
+            replica_reports=reports,
             has_quorum=head_index is not None,
             is_leader=head_index is not None and leader == self._config.name,
             has_job_problem=bool(read_job_problem(self._config)),

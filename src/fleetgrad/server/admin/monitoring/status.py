@@ -58,6 +58,10 @@ class StatusCollector:
         url = self._format_url(replica, replica.supervisor_port) + REPORT_PATH
         return await fetch_document(self._session, url, ReplicaReport, PROBE_TIMEOUT_SECONDS)
 
+    async def fetch_reports(self) -> dict[str, ReplicaReport | None]:
+        reports = await asyncio.gather(*map(self.fetch_report, self._config.replicas))
+        return {replica.name: report for replica, report in zip(self._config.replicas, reports, strict=True)}
+
     async def fetch_entries(self, replica_name: str, first_index: int) -> list[bytes]:
         replica = next((r for r in self._config.replicas if r.name == replica_name), None)
         if replica is None:
