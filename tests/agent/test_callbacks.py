@@ -13,7 +13,7 @@ from fleetgrad.agent import callbacks
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.agent.sources import Gradient
-from fleetgrad.agent.store import FileStore
+from fleetgrad.agent.store import FileStore, write_private_file
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.errors import FleetgradError
@@ -179,3 +179,26 @@ def test_full_queue_skips_no_outcome_and_no_permission():
     is_released.set()
     worker.close()
     assert calls == ["outcome", "permission"]
+
+
+def test_blocked_write_suspends_the_permission(tmp_path, monkeypatch):
+    def write_file(*arguments):
+        is_released.wait(60)
+        write_private_file(*arguments)
+
+    world, is_released = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1), threading.Event()
+    gateway = ScriptedGateway(world)
+    monkeypatch.setattr("fleetgrad.agent.store.write_private_file", write_file)
+    monkeypatch.setattr("fleetgrad.agent.store._MAX_WRITE_SECONDS", 0.5, raising=False)
+    is_released.set()
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        identity = create_identity(world, udp_socket.getsockname()[1])
+        with AgentRuntime(identity, tmp_path, BlockBasis(SMALL_SPEC)) as runtime:
+            serve_requests(gateway, udp_socket, lambda: runtime.policy and runtime.policy.may_act)
+            is_released.clear()
+            try:
+                serve_requests(gateway, udp_socket, lambda: not runtime.policy.may_act)
+            finally:
+                is_released.set()
+            serve_requests(gateway, udp_socket, lambda: runtime.policy.may_act)

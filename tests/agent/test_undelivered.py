@@ -151,3 +151,13 @@ def test_forged_report_moves_the_agent_once_and_loses_no_reply():
     world.deliver_request(replica_index, request, "address", replies.extend)
     agent.receive(replies[0], start_time + 1)
     assert agent.policy.version == world.version
+
+
+def test_undelivered_requests_do_not_lengthen_the_timeout_of_a_new_agent():
+    agent, now = Controller(World(SMALL_SPEC)).agent, 1e7
+    for failure_count in range(5):
+        now = max(now, agent.next_poll_time)
+        (transmission,) = agent.poll(now)
+        if failure_count < 4:
+            agent.handle_undelivered(transmission.datagram, now)
+    assert agent.next_poll_time - now == pytest.approx(4)

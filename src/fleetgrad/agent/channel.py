@@ -229,7 +229,8 @@ class Channel:
         self.meter.record_bytes(get_icmp_error_size(datagram, self._overhead), now)
         if sent.timeout_time == math.inf:
             return None
-        self._record_timeout(sent, now)
+        sent.timeout_time = math.inf
+        self._record_failure(sent, now, is_undelivered=True)
         return sent
 
     def find_awaited_fetch(self, fetch: Fetch) -> SentRequest | None:
@@ -285,11 +286,11 @@ class Channel:
         sent.timeout_time = math.inf
         self._record_failure(sent, now)
 
-    def _record_failure(self, sent: SentRequest, now: float) -> None:
+    def _record_failure(self, sent: SentRequest, now: float, is_undelivered: bool = False) -> None:
         is_current_replica = sent.replica_index == self.link.replica_index
         if is_current_replica and sent.request.counter > self._counter_at_link_event:
             self._counter_at_link_event = self._counter
-            self.link.record_failure(now)
+            self.link.record_failure(now, is_undelivered)
 
     def _update_cookie(self, sent: SentRequest, reply: Reply | Refusal) -> None:
         if sent.request.counter <= self._counter_at_cookie_event:

@@ -35,7 +35,7 @@ class Link:
         self._stride = rng.choice([n for n in range(1, replica_count + 1) if math.gcd(n, replica_count) == 1])
         """A step that visits every replica before it repeats one."""
         self._rng = rng
-        self._failure_count = self._sample_count = 0
+        self._failure_count = self._timeout_count = self._sample_count = 0
         self._recent_samples: tuple[float, ...] = ()
 
     @property
@@ -67,7 +67,7 @@ class Link:
     @property
     def timeout_seconds(self) -> float:
         if self.round_trip_seconds is None:
-            return min(_INITIAL_TIMEOUT_SECONDS * 3.0 ** min(self._failure_count, 8), MAX_ROUND_TRIP_SECONDS)
+            return min(_INITIAL_TIMEOUT_SECONDS * 3.0 ** min(self._timeout_count, 8), MAX_ROUND_TRIP_SECONDS)
         timeout_seconds = self.round_trip_seconds + 4 * self.deviation_seconds + _TIMEOUT_MARGIN_SECONDS
         return min(timeout_seconds, MAX_ROUND_TRIP_SECONDS)
 
@@ -89,7 +89,7 @@ class Link:
         self.resume_time, self.refusal_end_time = min(self.resume_time, now), min(self.refusal_end_time, now)
         self.first_failure_time = math.inf
 
-    def record_failure(self, now: float) -> None:
+    def record_failure(self, now: float, is_undelivered: bool = False) -> None:
         """Leave the replica. From the second consecutive failure, also back off with jitter."""
         self.first_failure_time = min(self.first_failure_time, now)
         if self.has_other_replica:
@@ -101,6 +101,7 @@ class Link:
             backoff_seconds = min(3.0 ** min(self._failure_count, 8), _MAX_BACKOFF_SECONDS)
             self._back_off_until(now + backoff_seconds * self._rng.uniform(0.5, 1.0))
         self._failure_count += 1
+        self._timeout_count += not is_undelivered  # an early error does not suggest a slow link
 
     def suspend_until(self, time: float) -> None:
         self.refusal_end_time = max(self.refusal_end_time, time)

@@ -21,7 +21,7 @@ from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.sources import GradientSource
-from fleetgrad.agent.store import FileStore
+from fleetgrad.agent.store import MonitoredFileStore
 from fleetgrad.agent.transports import HttpTransport, Transport, UdpTransport
 from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.arrays import FloatArray
@@ -83,7 +83,7 @@ class AgentRuntime:
         self._is_stopping = threading.Event()
         self._is_online = True
         with contextlib.ExitStack() as resources:
-            store = FileStore(state_directory)
+            self._store = store = MonitoredFileStore(state_directory)
             _lock_directory(state_directory, resources)
             self._transport: Transport = _TRANSPORTS[transport](identity.replicas)
             resources.callback(self._transport.close)
@@ -129,7 +129,9 @@ class AgentRuntime:
     @property
     def policy(self) -> Policy | None:
         """The installed policy, also offline after a restart. Read it for each action: `may_act` expires."""
-        return self._agent.get_policy(_read_clock())
+        is_blocked = self._store.has_timed_out  # the agent's thread can then neither receive nor apply a stop
+        policy = self._agent.get_policy(_read_clock())
+        return replace(policy, may_act=False) if policy and is_blocked else policy
 
     @property
     def refusal_reason(self) -> RefusalReason | None:
@@ -162,6 +164,7 @@ class AgentRuntime:
 
     def _run_agent(self, first_transmissions: list[Transmission]) -> None:
         while not self._is_stopping.is_set():
+            self._store.clear_timeout()
             with self._log_failure():
                 while first_transmissions:
                     self._transport.send_request(first_transmissions.pop(0))

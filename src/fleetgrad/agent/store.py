@@ -3,7 +3,9 @@
 import contextlib
 import hashlib
 import json
+import math
 import os
+import time
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -11,6 +13,7 @@ from fleetgrad.errors import FleetgradError
 
 STATE_FORMAT_VERSION = 1
 _CHECKSUM_SIZE = 16
+_MAX_WRITE_SECONDS = 30.0
 
 Document = dict[str, Any]
 
@@ -100,3 +103,27 @@ class FileStore:
                 f"{path} has format {format_version}; this release reads {STATE_FORMAT_VERSION}"
             )
         return dict(document)
+
+
+class MonitoredFileStore(FileStore):
+    """Shows other threads whether a write blocks."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._deadline = math.inf
+
+    @property
+    def has_timed_out(self) -> bool:
+        """True once a write has exceeded `_MAX_WRITE_SECONDS`, until `clear_timeout`."""
+        return time.monotonic() > self._deadline
+
+    def clear_timeout(self) -> None:
+        self._deadline = math.inf
+
+    def write(self, name: str, document: Document) -> None:
+        self._deadline = min(self._deadline, time.monotonic() + _MAX_WRITE_SECONDS)
+        try:
+            super().write(name, document)
+        finally:
+            if not self.has_timed_out:
+                self.clear_timeout()
