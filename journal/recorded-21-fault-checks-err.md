@@ -1,7 +1,7 @@
 # recorded-21: The fault checks err both ways (open)
 
-Found by the project's earlier work. Three hard Chicago houses had false faults on 12 of 84 days. A sensor offset of 1 K is never found, and `Actor` misses
-gradual harm and an actuator that is stuck at the band's edge. It also forgets its check at a restart.
+Found by the project's earlier work. Three hard Chicago houses had false faults on 12 of 84 days. A sensor offset of 1 K is never found, and `Actor` missed
+gradual harm, and misses an actuator that is stuck at the band's edge. It also forgets its check at a restart.
 
 **Cause.** The thresholds must tolerate the errors of a healthy building's model. A home's fit takes a constant offset as the thermostat's own. `ReturnCheck`
 compares with a moving mean, which follows a slow decline.
@@ -21,5 +21,17 @@ Buildings gain little, because their seasons already start trials. In 100 held-o
 |---|---|---|---|
 | Before | 0.960 | 0.178 | 0.149 |
 | After | 0.957 | 0.164 | 0.149 |
+
+**Failed attempt at the offset.** The limit on a contradicted temperature was lowered from 1.8 to 0.9 K, after three healthy days in the same mode. In 20 buildings over 10 days:
+
+| Error of the reading | Buildings with a fault | Days with a fault, of 200 |
+|---|---|---|
+| None, or a uniform swing of ±1 K | 0 | 0 |
+| +1 K from day 5 | 20 | 88 |
+| -1 K from day 5 | 19 | 61 |
+| 0.5 K and that swing, as from a healthy thermostat that cycles widely | 12 | 19 |
+
+It finds the offset, but the last row had no fault before, and each fault stops the policy for a day. It also cannot see an offset of the sensor that the thermostat itself uses,
+which is the one that occupants feel. It was not kept.
 
 **Tests.** `test_gradual_harm_is_refused` in tests/agent/test_return_check.py. `test_sensor_offset_of_one_kelvin_is_reported` in tests/known_issues/test_controller.py is expected to fail.

@@ -12,5 +12,9 @@ Without the fix all four cases fail, with errors of up to 0.25 in an hour's rewa
 
 **Cost.** `no_cost_term` sends other gradients. `no_comfort_term` and `event_load` have a `cost_factor` of 1, and are unchanged.
 
-**Open.** At the default, pre-cooling gains 0.94 against a limit of 1, and the score-function cosine is -0.938 against -0.95. No fix was tried. Both tests
+**Open.** At the default, pre-cooling gains 0.94 against a limit of 1, and the score-function cosine is -0.938 against -0.95. Both tests
 keep `peak_charge=0`, and their default forms are expected failures in tests/known_issues/test_loosened_limits.py.
+
+**Failed attempts.** `tune_precooling` on the test's own 400 days raises the gain only from 0.942 to 0.949. Without a peak charge it is 1.38, so the limit belongs to another reward.
+The cosine is partly sampling noise: it is -0.938 with the test's 20 gradients, -0.948 with 80, -0.952 with 640 and -0.953 with 2,560. Without a peak charge it reaches -0.967.
+Passing would take a larger workload, so the test is unchanged.
