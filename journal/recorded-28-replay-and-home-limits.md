@@ -8,4 +8,12 @@ Found by the project's earlier work. The strict forms fail:
 | With the default `_TRUSTED_DAY_COUNT`, a home that refuses a version has an offset above 2.3 K in an event | 2.21 K, both when heating and when cooling. A log of under 7 days limits the change of each action, by design |
 | A limited recovery starts no home's resistance heater | See [recorded-22](recorded-22-recovery-starts-the-heater.md), which has its own expected failure |
 
-**Status.** No fix was tried for the first two. Their looser tests remain, and the strict forms are expected failures in tests/known_issues/test_loosened_limits.py.
+**Status.** No fix was tried for the first. The looser tests remain, and the strict forms are expected failures in tests/known_issues/test_loosened_limits.py.
+
+**Failed attempt at the setback.** The model was trusted earlier, in the first 6 days of 32 held-out homes, with a policy of one fleet hour. In winter, both the return and the event load got worse, so 7 days stay.
+
+| `_TRUSTED_DAY_COUNT` | Return in January | February | July | Event load in January, kW | February |
+|---|---|---|---|---|---|
+| 7 | -11.87 | -23.66 | -2.77 | 1.18 | 1.54 |
+| 4 | -12.20 | -24.42 | -2.76 | 1.29 | 1.70 |
+| 1 | -12.14 | -24.03 | -2.80 | 1.32 | 1.73 |
