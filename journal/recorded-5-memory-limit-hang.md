@@ -1,16 +1,21 @@
-# recorded-5: commands hang under a memory limit (open)
+# recorded-5: commands hung under a memory limit
 
 **Found by.** The project's earlier work.
 
-**How it showed.** Reproduced with `simulate` on a small `valve.toml`: of 11 values of `ulimit -v` from 120 to 420 MB, it hung at
-180, 300 and 330 MB. At 390 and 420 MB it ended with the traceback of `can't start new thread`. `rollout report` was not tried.
+**How it showed.** `simulate` on a small `valve.toml` hung at 10 of 31 values of `ulimit -v` from 100 to 550 MB, and ended with the traceback
+of `can't start new thread` at 4. `rollout report` hung from 164 to 188 MB.
 
-**Cause.** Two stack dumps end in SciPy's OpenBLAS: while it loads, and in `cholesky`. It apparently repeats a failed allocation
-without end.
+**Cause.** SciPy's OpenBLAS 0.3.30 retries a failed allocation without end: while it loads, and at the first call that needs its buffer.
+NumPy's copy, 0.3.31, exits instead.
 
-**Fix.** None.
+**Fix.** Under a limit, a process loads the library and makes it allocate its reusable buffer before any thread starts, each after a trial
+allocation. `simulate`, `fleet`, `demo`, `policy`, `rollout` and `bench` do so, as do the simulation's workers. A thread that cannot start is
+reported as a lack of memory. The first version missed the report's child process, which then hung at 7 limits from 325 to 425 MB.
+`simulate` hung at none of 52 limits from 140 to 599 MB.
 
-**Test.** `tests/known_issues/test_availability.py`, as an expected failure.
+**Test.** `tests/cli/test_memory_limit.py`.
 
-**Attempts and alternatives.** Checking for free address space before the import would cover only the first case, and was not
-built.
+**Cost.** Under a limit, these commands need 32 MB for the buffer even if they never use it.
+
+**Limits.** At 2 of the 52 limits `simulate` ended with SIGSEGV in a NumPy operation, as at 1 of 31 before. Two threads that call SciPy's
+OpenBLAS at the same time need a second buffer, which is not reserved. Replicas and the other commands were not tried under a limit.

@@ -22,6 +22,8 @@ _run_with_polars(lambda: __import__("fleetgrad.reports.rollout.report"))
 )
 def test_command_ends_under_every_memory_limit(arguments, monkeypatch):
     monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    if REPORT_CHILD_PROGRAM in arguments:
+        monkeypatch.setenv("MALLOC_ARENA_MAX", "1")  # as `run_in_child_process` does
     for megabytes in range(150, 450, 10):
         limits = ["prlimit", f"--as={megabytes << 20}", "--cpu=20", "--core=0"]
         exit_code = subprocess.run([*limits, sys.executable, *arguments], capture_output=True).returncode

@@ -185,6 +185,7 @@ def test_outlier_that_fits_the_simulator_is_ranked_first_but_is_no_suspect():
     [
         pytest.param([1.5, -2.0, -0.3, -2.0, 1.0, -0.5, 0], id="victim"),
         pytest.param([0.3, 2.3, 0.1, 0.4, 1.0, -0.5, 0], id="parallel_to_the_attack"),
+        pytest.param([0.3, 2.3, 1.8, 1.0, 2.3, 0.3, 0], id="imitated_by_the_attack"),
     ],
 )
 def test_coalition_makes_no_honest_device_a_suspect(honest_means):
