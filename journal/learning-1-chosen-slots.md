@@ -49,6 +49,36 @@ A run on the small task of `experiments/fleet_cycles.py`, with 20.8% hostile row
   The probable cause is this bound, on a live fleet whose rows arrive unevenly. We did not isolate it.
 - On one seed each, `carrier_outage` and `honest_carrier_outage` paused 0 and 2 rounds during the outage (the goal is 1), and 3 when the fleet returned. With 750 online, they paused 6 and 4 during it.
 
-**Left.** The estimate is too high for up to two windows after the honest fleet suddenly shrinks.
-`tests/known_issues/test_learning.py` has an expected failure for it. Row counts cannot reveal it: 50 honest and 100 hostile rows look like the usual 150 honest ones.
 For long pauses, see [margin-2](margin-2-hostile-rows-of-a-long-pause.md).
+
+## Second fix: a fleet that suddenly shrinks
+
+The first fix assumed the last window's honest rows for up to two windows. Row counts cannot reveal the error: 50 honest and 100 hostile rows look like the usual 150 honest ones.
+
+**Fix.** The learner now draws the slots of the last window's active agents, and subtracts each unused slot from the honest rows. Adversaries cannot use another agent's slot.
+The limit of four honest agents per adversary now also allows for honest agents that left earlier in the window. Without that, a version applied 375 hostile rows of 572.
+
+| Option | Result |
+|---|---|
+| Count only the rows of the last window's agents, without their slots | Not built. Adversaries would activate their chosen devices one window early |
+| Credit the usual turnover as honest | Not built. Adversaries that change devices raise the turnover, and so hide a cut-off |
+| Subtract every unused slot | Safe, but adversaries that change devices leave slots unused too. Two attacks left 57 and 78 versions of 192, against the test's limit of 116. After a long pause, 2 rounds of 8 committed |
+| **Also leave out rows of unexpected agents if that avoids a pause, and expect nobody because of a long pause's rows** | Chosen. It keeps those tests' limits |
+
+**Test.** Eight cases in `tests/coordinator/test_hostile_participation.py` fail without it, from `test_chosen_slots_stay_within_the_bound_directly_after_the_fleet_shrinks` on.
+
+**Cost.** These are single runs of `experiments/fleet_cycles.py CASE hours=1.3`. The outage has the last 36 rounds.
+
+| Case | Pauses at the start | Pauses in the outage | Honest submissions refused | Mean bound, of about 255 rows |
+|---|---|---|---|---|
+| `carrier_outage`, before | 0 | 0 | 0.0% | 91 |
+| After | 0 | **2** | 0.2% | 101 |
+| `honest_carrier_outage`, before | 3 | 2 | 0.0% | 95 |
+| After | 1 | **4** | 0.6% | 107 |
+
+- The goal of one pause per outage is missed, and conflicts with the bound. One paused round had 187 rows, and 102 of its 271 expected agents had none.
+  The same rows arise if 178 of the 271 were honest and 102 of those were cut off. That leaves 76 honest rows.
+  The two earlier pauses came from the bound for random slots, and not from the surplus.
+- The first version after a restart of all replicas needs more rows: see [recorded-31](recorded-31-late-version-after-restarts.md).
+- Drawing the slots takes 7 ms for 3,000 active agents and 0.43 s for 150,000, once per window.
+- After an outage of over 480 rounds, nobody is expected. In the test, 3 of the next 12 rounds committed.

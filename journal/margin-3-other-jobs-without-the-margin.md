@@ -4,8 +4,8 @@
 
 **Cause.** The check of [recorded-1](recorded-1-margin-without-ranges.md) only asked whether ranges exist.
 
-**Fix.** It also refuses a `fleet_weight` above 1 and such ranges, unless `requires_margin = false`.
-`unfiltered` is still accepted, now with a warning: that value has no other purpose than to turn the defence off, and existing scripts create and update such jobs.
+**Fix.** It also refuses a `fleet_weight` above 1, `unfiltered` and such ranges, unless `requires_margin = false`.
+At first, `unfiltered` caused only a warning, since existing scripts create such jobs. A script's warning goes unread, so it is now refused too.
 
 **Test.** `test_job_whose_settings_void_the_margin_is_refused_unless_it_waives_it` in `tests/learning/test_margin.py`.
 

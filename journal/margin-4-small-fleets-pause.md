@@ -1,9 +1,15 @@
-# margin-4: a small honest fleet pauses a quarter of its rounds (open)
+# margin-4: a small honest fleet pauses a quarter of its rounds
 
 **Found by** the model tester of the fixes of learning. With 400 of 2,666 devices online, a live cluster paused 24 of 100 rounds, and release 0.6.0 paused 2.
 
 **Cause.** The default windows are sized for the bound without the surplus. This is a cost of [learning-1](learning-1-chosen-slots.md).
 
-**Not fixed.** Windows of half the length avoid it, but double each device's submissions. The paused rows are applied in the next version.
+**Fix.** If over a fifth of the enrolled devices is offline, the default `min_window_rounds` gives rounds of 150 rows, but is not lowered below 2.
+In the first hour, honest fleets of 200, 400, 500, 750 and 1,200 online now pause 3, 0, 0, 2 and 3 of 120 rounds, all within the first 23 (one seed each, 15% online).
 
-**Test.** `test_small_honest_fleet_rarely_pauses` in `tests/known_issues/test_learning.py` is expected to fail: 42 of its 120 rounds pause.
+A weaker pause rule was rejected. Of 400 active agents in 8 rounds, the honest 320 can supply as few as 27 rows, so adversaries can be half of an ordinary round of 54.
+
+**Test.** `test_small_honest_fleet_rarely_pauses` in `tests/simulation/test_fleet_events.py`. Without the fix, 42 of its 120 rounds pause.
+
+**Cost.** Devices submit up to four times as often. [Earlier runs](carrier-outages.md) used 101 KB an hour with windows of 2 rounds, and 44 KB with 8.
+A stored job keeps its `min_window_rounds`, and so its pauses, until `fleetgrad training configure` lowers it.

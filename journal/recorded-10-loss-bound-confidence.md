@@ -18,6 +18,20 @@ Each figure is the lowest coverage over 13 or 14 pairs of versions, with samples
 
 **Test.** `test_loss_bound_holds_if_a_few_episodes_have_most_of_the_loss` in `tests/learning/test_trusted_steps.py`.
 
-**Cost.** The margin is several times wider on buildings. The trusted version would then hardly advance, which would weaken the rollback, so the t bound still chooses it, and no step changes.
-For the worst pair, that test preferred the worse version in 2.8% of checks on `year.toml` and 4.5% on `homes.toml`.
-An expected failure in `tests/known_issues/test_learning.py` shows it: with lognormal losses, the worse version becomes trusted in 10.9% of checks.
+**Cost.** The margin is several times wider on buildings.
+
+## The trusted version
+
+At first the t bound still chose the trusted version, and preferred a worse one in up to 4.5% of checks. We expected that it would hardly advance with `loss_bound`.
+It does advance less often, but keeps most of the gain, so `loss_bound` now chooses it. In one honest hour with 400 online (seed 8101):
+
+| | Trusted version | Its gain | The checked version's gain |
+|---|---|---|---|
+| `year.toml`, version 34 | 6 | 0.206 | 0.273 |
+| Version 64 | 6 | 0.302 | 0.317 |
+| Version 112 | 85 | 0.285 | 0.295 |
+| `homes.toml`, version 105 | 81 | 0.103 | 0.106 |
+
+**Test.** `test_worse_version_rarely_becomes_trusted_if_a_few_episodes_have_most_of_the_loss`, in the same file. The t bound trusts the worse version in 10.9% of its checks.
+
+**Cost.** A rollback needs a loss of half of the trusted version's gain, so it starts lower while that version lags: at 38% of version 34's gain, for example, instead of about 50%.

@@ -13,3 +13,8 @@
 
 **Left.** A wrong simulator can still roll back falsely, in a job with `requires_margin = false` or a stored one of that kind.
 In the expected failure in `tests/known_issues/test_learning.py`, the simulator's best action is a fifth of the fleet's, and every ninth round is a rollback.
+
+**A further attempt** was to skip the rollback if few rows ask for the simulator's repair. At the 12 false rollbacks of three seeds, 20% to 57% of the rows agreed with the simulator.
+At the rollbacks of three 70% takeovers, 30% did. No threshold separates them, so it was not built. [Earlier rules](automatic-rollback.md) failed too.
+
+No rule avoids both these rollbacks and missed takeovers: see [recorded-4](recorded-4-takeover-without-ranges.md).
