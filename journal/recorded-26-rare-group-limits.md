@@ -1,14 +1,24 @@
-# recorded-26: Three limits of the learner's tests were loosened (open)
+# recorded-26: Three limits of the learner's tests were loosened (partly open)
 
-Found by the project's earlier work. c323901 changed or removed them. Each original form was run once, and fails:
+Found by the project's earlier work. c323901 changed or removed them. Its parent, 2d9f9e8, had added the first two, and **both fail on 2d9f9e8 itself**.
 
-| Original limit | Measured |
-|---|---|
-| Under `reverse_rare_group`, the rare group's gain after 30 rounds is above 0.8 with corrective steps, and below 0.3 without | 0.88 with them, and 0.97 without |
-| The theorem's bound is below 0.07 | Exceeded in 9 of 18 cases, with 0.071 to 0.122. The error stays within the bound in all 18 |
-| The optimizer's state is below 512 bytes | 549 bytes: 37, and 4 for each of 128 `retained_members` |
+## The rare group
 
-In the first row only the control fails: that attack no longer harms a learner without corrective steps. Under the current test's attack,
-`oppose_rare_group`, only a gain above 0 is required.
+The original required, under `reverse_rare_group` after 30 rounds, a gain above 0.8 with corrective steps, and below 0.3 without. That attack does not harm the control, which has 0.88 on 2d9f9e8 and 0.97 today.
 
-**Status.** No fix was tried. The looser tests remain, and the three original forms are expected failures in tests/known_issues/test_loosened_limits.py.
+The test now has the original rounds and limit of 0.8 under `oppose_rare_group`, and requires a control below 0. It measures 0.86 and -1.26. Before [recorded-25's fix](recorded-25-shifted-ranges-limit.md), the first was 0.79.
+
+**Open.** The rare group is still learning at round 30, so the limit depends on the seed. Under `reverse_rare_group`, seeds 0 to 3 had 0.71 to 0.88, and seed 0 has fallen from 0.88 to 0.798.
+Twice the members' step reached 0.94 on all four, but oscillated with shifted ranges. `test_rare_group_has_most_of_its_gain_after_30_rounds_on_every_seed` is expected to fail.
+
+## The theorem's bound
+
+`bound < 0.07` fails in 9 of 18 cases, both on 2d9f9e8 and today. The test's simulator was one row of zeros. That gives the lowest drift limits, so the mean weight falls to 0.17, and the bound rises to 0.129.
+
+The test now requires `bound < 0.07` with 128 simulator rows from the honest distribution. It keeps the cases with the zero row, with a bound below 0.135. In both, the error itself must be below 0.07; with the zero row it is at most 0.054.
+
+## The optimizer's state (open)
+
+It has 549 bytes against the original 512: 37, and 4 for each of 128 `retained_members`. `StepResult` documented "at most about 1 KB" then as now.
+The 128 random indexes of 31 bits alone take 496 bytes, which leaves 15 for the format, a step count and four versions. Fewer or shorter indexes would change every seeded run on buildings, so no fix was tried.
+The original form remains an expected failure in tests/known_issues/test_loosened_limits.py.

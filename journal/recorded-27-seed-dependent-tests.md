@@ -1,4 +1,4 @@
-# recorded-27: Two learning tests fail on some seeds (open)
+# recorded-27: Two learning tests fail on some seeds (partly open)
 
 Found by the project's earlier work. The Makefile pins the BLAS kernels, since other rounding acts like another seed. With those kernels:
 
@@ -13,6 +13,9 @@ have lost about an eighth of the gain on the simulator (`_SAFE_LOSS_RATIO` times
 at 0.5. By calculation, that loss leaves the fleet a gain of about 0.77, so the limit is almost at the design's own threshold. Seed 6 fails another assertion:
 it restores a version from before the attack, which is the best result of the eight.
 
-**Cause, for shifted ranges.** The mean ratio, 0.57, is almost the limit, and the test's seed is the best of the eight. Why the fleet corrects no more is unknown.
+**Cause and fix, for shifted ranges.** The fleet's part [overshot](recorded-25-shifted-ranges-limit.md), so the result depended on the last steps.
+`test_fleet_corrects_shifted_ranges_on_every_seed` now passes on all eight.
 
-**Status.** No fix was tried, and the kernels remain pinned. The two `..._on_every_seed` tests in tests/known_issues/test_loosened_limits.py are expected to fail.
+**The takeover is open.** With a `_SAFE_LOSS_RATIO` of 0.15 for 0.25, all eight seeds pass both assertions, with gains of 0.80 to 0.89. Fewer versions would then count as safe,
+and the effect on false rollbacks was not measured, so it was not adopted. The trusted version had 0.97 to 0.99 on all eight.
+The kernels remain pinned, and `test_takeover_is_rolled_back_on_every_seed` in tests/known_issues/test_loosened_limits.py is expected to fail.

@@ -8,7 +8,12 @@ Found by the project's earlier work. The strict forms fail:
 | With the default `_TRUSTED_DAY_COUNT`, a home that refuses a version has an offset above 2.3 K in an event | 2.21 K, both when heating and when cooling. A log of under 7 days limits the change of each action, by design |
 | A limited recovery starts no home's resistance heater | See [recorded-22](recorded-22-recovery-starts-the-heater.md), which has its own expected failure |
 
-**Status.** No fix was tried for the first. The looser tests remain, and the strict forms are expected failures in tests/known_issues/test_loosened_limits.py.
+**Status.** The looser tests remain, and the strict forms are expected failures in tests/known_issues/test_loosened_limits.py.
+
+**Cause of the replay's difference.** Most of it comes from replaying the previous version, with a network that is linearized at the parent. At a lag of one, the replay's change of the slope was lower than the rerun's in all five steps, by 0.08 to 0.24 of the slope.
+
+**Failed attempt at the replay.** `Reference._estimate_rows_at_version` reran the previous version too. The correlation rose to 0.99, but the steps were 3.07% longer, against the limit of 3%.
+It was not adopted: it adds a rerun to such rounds and changes every seeded run on buildings, and [paired runs](round-latency.md) showed no loss from the replay.
 
 **Failed attempt at the setback.** The model was trusted earlier, in the first 6 days of 32 held-out homes, with a policy of one fleet hour. In winter, both the return and the event load got worse, so 7 days stay.
 

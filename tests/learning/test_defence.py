@@ -17,6 +17,7 @@ from fleetgrad.learning.defence.influence import (
     MAX_GAIN,
     MIN_GAIN,
     FleetGain,
+    compute_fleet_scale,
 )
 from fleetgrad.learning.optimizer.member_selection import score_members, select_members
 from fleetgrad.learning.optimizer.metric import Metric
@@ -132,11 +133,11 @@ def test_error_and_ascent_meet_the_theorem(attack, signal):
         assert aggregate.direction @ population_mean >= length * (length - bound - sampling_bound)
 
 
-def assert_direction_error_is_bounded(attack, signal, max_bound=np.inf):
+def assert_direction_error_is_bounded(attack, signal, simulator_rows, max_bound):
     for seed in range(4):
         rows = draw_rows(250, seed, signal)
         rows[:50] = ATTACKS[attack](rows[:50], rows[50:])
-        aggregate, rows = run_defence(rows, AXES[[0, 50, 70][:seed]]), clip_rows(rows)
+        aggregate, rows = run_defence(rows, AXES[[0, 50, 70][:seed]], simulator_rows), clip_rows(rows)
         weights, squares = aggregate.weights, aggregate.drift_weights**2
         shrinkage = compute_shrinkage(rows, aggregate.coalition_weights)
         error = aggregate.direction - shrinkage @ np.average(rows[50:], axis=0, weights=weights[50:])
@@ -145,6 +146,7 @@ def assert_direction_error_is_bounded(attack, signal, max_bound=np.inf):
             2 * weights.sum()
         )
         assert np.linalg.norm(error) <= bound < max_bound
+        assert np.linalg.norm(error) < 0.07
         center = np.average(rows[50:], axis=0, weights=weights[50:]) / 2
         assert np.linalg.norm(aggregate.direction - center) <= np.hypot(np.linalg.norm(center), bound)
 
@@ -152,7 +154,9 @@ def assert_direction_error_is_bounded(attack, signal, max_bound=np.inf):
 @pytest.mark.parametrize("attack", ATTACKS)
 @pytest.mark.parametrize("signal", [0, 0.1, 0.7])
 def test_adversaries_add_no_more_to_the_direction_than_the_theorem_allows(attack, signal):
-    assert_direction_error_is_bounded(attack, signal)
+    assert_direction_error_is_bounded(attack, signal, clip_rows(draw_rows(128, 99, signal)), max_bound=0.07)
+    # A simulator without variance gives the lowest drift limits, so honest rows keep little weight.
+    assert_direction_error_is_bounded(attack, signal, 0 * AXES[:1], max_bound=0.135)
 
 
 def test_optimal_attack_nearly_attains_the_bound_without_weights():
@@ -191,7 +195,25 @@ def test_fleet_part_is_proportional_to_the_mean_gain_of_the_new_members(leading_
 
 
 def test_fleet_has_its_full_scale_if_no_member_saw_a_reward():
-    assert FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).compute_fleet_scale(0 * AXES) == 1
+    mean_gain = FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).compute_mean_gain(0 * AXES)
+    assert compute_fleet_scale(mean_gain) == 1
+
+
+@pytest.mark.parametrize(
+    ("mean_gain", "member_count", "fleet_step_size", "expected_weight_ratio", "expected_fleet_scale"),
+    [(0.5, 256, 1, 1, 1), (1.3, 256, 1, 1.7 / 0.3, 0.1), (1.3, 64, 1, 1, 1), (1.3, 256, 0, 1, 0)],
+)
+def test_votes_replace_the_fleets_part_only_at_a_high_gain_with_many_members(
+    mean_gain, member_count, fleet_step_size, expected_weight_ratio, expected_fleet_scale
+):
+    leading_share = (mean_gain - MIN_GAIN) / (EXPECTED_GAINS[0] - MIN_GAIN)
+    common_row = leading_share**0.5 * AXES[0] + (1 - leading_share) ** 0.5 * AXES[50]
+    member_rows = np.float32(common_row + 0.01 * AXES[60:62]).repeat(member_count // 2, axis=0)
+    step = TrustedStep(member_rows, Metric(np.diag(TRACE_SHARES), 1e-5))
+    aggregate = run_defence(draw_rows(10))._replace(direction=0.05 * AXES[1])
+    direction = step.propose_step(aggregate, fleet_step_size, 1).direction
+    assert direction[60] / direction[61] == pytest.approx(expected_weight_ratio, rel=0.01)
+    assert direction[1] == pytest.approx(0.05 * EXPECTED_GAINS[1] * expected_fleet_scale, rel=0.01)
 
 
 def draw_two_member_types():

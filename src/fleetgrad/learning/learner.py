@@ -153,7 +153,9 @@ class NaturalGradientLearner:
     ) -> tuple[int, ...]:
         if self._config.fleet_weight == 0 or len(voter_rows) == 0:
             return ()
-        selected = self._simulator.mode.select_members(voter_rows, reference.simulator_rows, weights)
+        selected = self._simulator.mode.select_members(
+            voter_rows, reference.simulator_rows, weights, reference.step_rule.vote_reliance
+        )
         return tuple(reference.member_indexes[selected].tolist())
 
     def _choose_distance(self, reference: Reference, proposal: Proposal, base_version: int) -> float:
