@@ -45,13 +45,19 @@ PADDED_SIZE = 1195
 
 
 def create_archive(path: Path, pass_count: int) -> None:
-    archive, rng = Archive(path), np.random.default_rng(0)
+    archive = Archive(path)
+    archive.append_entries([create_entry(None, Genesis(b"{}", SPEC, CoordinatorConfig()), 0.0)])
+    append_history(archive, pass_count)
+
+
+def append_history(archive: Archive, pass_count: int) -> None:
+    """Enrol the devices, change every block `pass_count` times, and close `archive`."""
+    spec, rng = archive.state.spec, np.random.default_rng(0)
     archive.connection.execute("PRAGMA synchronous = OFF")
     devices = [Device(str(index), derive_public_key(DEVICE_KEY)) for index in range(DEVICE_COUNT)]
-    archive.append_entries([create_entry(None, Genesis(b"{}", SPEC, CoordinatorConfig()), 0.0)])
     archive.append_entries([create_entry(archive.state, Enrolment(devices), 0.0)])
-    for version in range(pass_count * SPEC.block_count * VERSIONS_PER_BLOCK):
-        deltas = {version // VERSIONS_PER_BLOCK % SPEC.block_count: rng.integers(-4, 5, SPEC.block_size)}
+    for version in range(pass_count * spec.block_count * VERSIONS_PER_BLOCK):
+        deltas = {version // VERSIONS_PER_BLOCK % spec.block_count: rng.integers(-4, 5, spec.block_size)}
         digest = archive.get_coefficients(version).add_deltas(deltas).digest
         body = Rollback(0, Step(version + 1, encode_update(deltas), digest))
         archive.append_entries([create_entry(archive.state, body, 0.0)])

@@ -14,9 +14,9 @@ with a long timeout. If they form a fast majority without it, it pauses its etcd
 over the slow link. Yielding after slow commits alone could leave no leader when all links are slow.
 
 **Test.** `tests/cluster/test_slow_leader.py`. In three consecutive trials of the tester's script, with 0.45, 0.8 and 0.45 s, each intact replica served 32, 28 to
-29, and 21 to 24 of 40 fetches in the 20 s that include the change of leader. No directory was deleted.
+29, and 21 to 24 of 40 fetches in the 20 s that include the change of leader. No directory was deleted. In two trials at 0.55 s, each served 70 to 73 of 80, and `rollout set 0` committed.
 
 **What remains.** Requests are refused until the leader has changed. A delay of over 0.5 s each way looks like a partition to the connection watchdog. So in the third
-trial, which followed such a delay, it restarted each etcd once, and that moved the leadership. Peers of release 0.6.0 report no response times.
+trial, which followed such a delay, it restarted each etcd once, and that moved the leadership. In the second at 0.55 s it restarted the two intact ones. Peers of release 0.6.0 report no response times.
 
 **Cost.** No further request while the leader is fast. A leader whose supervisor alone is slow or cut off causes one election.

@@ -22,3 +22,29 @@ failure in `tests/known_issues/test_availability.py`.
 **Attempts and alternatives.** Letting reads and status requests continue after their timeout, which the first investigation
 suggested, gave 9 to 18 rounds (mean 14.3) against 13 to 19 (mean 15.9) in twelve simultaneous trials each on etcd 3.5. It was not
 kept, and not measured on 3.4.16.
+
+## The retries of proposals
+
+**Cause.** Counting TCP connections exposed the main feedback. Two idle clusters together opened 160 in 40 s, and two starved ones 1,400 to 8,400. A proposal was repeated every
+0.2 s, and that interval grew only after three slow responses. Each concurrent attempt needed its own TLS handshake.
+
+**Fix.** Partial. An unanswered proposal is repeated only if the member's status shows no leader or a new term, or fails. One status request at a time paces the attempts.
+
+| Code | etcd | Rounds of 20 beside 12 busy loops | Connections | Rounds beside 24 |
+|---|---|---|---|---|
+| Before | 3.4.16 | 1, 0 | 1,977 and 8,022 for both clusters | 0, 0 |
+| Before | 3.5.30 | 12, 14 | | 2, 0 |
+| Fixed | 3.4.16 | 15, 15, 4, 9, 2, 15, 4, 14, 14, 14 | 102 to 308 | 3, 3 |
+| Fixed | 3.5.30 | 12, 14, 13 | 113 to 131 | 2 |
+| Fixed, and reads continue after their timeout | 3.4.16 | 16, 13, 7, 13, 9, 14, 14, 14 | 95 to 317 | 2, 5 |
+
+The first two trials suggested that the collapse was gone, which was wrong. The last row also has trials under half, so that change was again not kept. Its worst
+trials are better, but eight are too few to tell.
+
+**What stays open.** The idle cluster uses 23 s of CPU time in 40 s, and beside 12 loops it gets 8 s. In the bad trial whose log was read, etcd 3.4.16 took over 2 s even
+for its status, which exceeds the fixed timeouts of appends and confirmations. Beside 24 loops, the connection watchdog still restarted an etcd in some trials.
+
+**Test.** `test_unanswered_proposal_is_repeated_only_after_a_loss_of_the_leader` in `tests/storage/test_etcd_retries.py`. A campaign of seven network faults and
+pauses had no violation. The delay of a failover was not measured again.
+
+**Cost.** A proposal that is lost without a change of leader, as in a reset connection, now waits for its caller's timeout.

@@ -46,6 +46,8 @@ covered only by the check of the voter count, which therefore stays.
 
 **Test.** `tests/cluster/test_member_removal.py`. Without the fix, the former expected failure left three voters, generated schedules of pauses, kills and late
 requests removed a confirmed voter at seed 28, and five real replicas lost the member of a replica that was ready.
+With the fix, five real replicas went through 14 pairs of overlapping rejoins under writes, with 140 random pauses of supervisors and of etcd. All 13,700 listings had
+four or five voters, and every entry survived. Seven more pairs with two replicas of 0.6.0 also never had fewer than four, and briefly six, as that release does.
 
 **Cost.** A removal takes two more writes and four reads, and a start of etcd one more write and three reads. A rejoin cannot finish while etcd is over its quota.
 The archivers free that space without the new voter, since an archiver copies from its peers.
