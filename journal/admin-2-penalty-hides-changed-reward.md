@@ -5,7 +5,7 @@ reward was `serving`, and `training update` found no change.
 
 **Cause.** The tolerance was relative to the largest reward of the whole probe.
 
-**Fix.** It is relative to the value itself, or to ten times the median nonzero magnitude if that is larger. It is nowhere wider than before.
+**Fix.** It is also limited by the value itself, or by the median nonzero magnitude if that is larger. The first limit was too tight ([pilot-2](pilot-2-rounding-fails-code-check.md)).
 
 **Test.** tests/coordinator/test_job.py::test_large_penalty_hides_no_change_of_the_other_rewards
 

@@ -292,3 +292,9 @@ def test_large_penalty_hides_no_change_of_the_other_rewards(penalty):
     actual = expected.copy()
     actual[:, :-1, :, 1] *= 1.01
     assert "the reward at step=0" in find_probe_difference(expected, actual)
+
+
+def test_rounding_in_the_tail_of_a_gaussian_reward_is_no_difference():
+    errors = np.random.default_rng(0).normal(0, 3, (3, 96, 21, 3))
+    expected, actual = (np.exp(-(((errors + shift) / 0.5) ** 2)).astype(np.float32) for shift in (0, 3e-5))
+    assert not find_probe_difference(expected, actual, has_error_growth=False)

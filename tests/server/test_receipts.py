@@ -419,6 +419,17 @@ def test_renamed_directory_of_the_backup_must_be_passed_if_it_has_later_receipts
     assert cluster.restore_backup(last_directory, operators=[])["skipped_receipts"] == []
 
 
+def test_renamed_directory_is_found_after_a_restored_cluster_took_its_path(cluster):
+    backup._write_source(AdminClient(cluster.operators[0]), backup_directory := cluster.create_backup())
+    cluster.run_command("agents", "revoke", "a")
+    cluster.operators[1] = cluster.operators[0].rename(cluster.root / "renamed")
+    restored_directory = cluster.restore_backup(backup_directory, operators=[1])["directory"]
+    shutil.copytree(f"{restored_directory}/administrator", cluster.operators[0])
+    cluster.run_command("rollout", "set", 0.5)
+    with pytest.raises(InputError, match="renamed/receipts has later receipts"):
+        cluster.restore_backup(backup_directory, operators=[])
+
+
 def test_missed_rollback_still_fails_the_restore_after_another_incomplete_restore(cluster):
     change_weights(cluster)
     backup_directory = cluster.create_backup()

@@ -1,5 +1,6 @@
 """Repeating the receipted changes that a backup lacks."""
 
+import contextlib
 import glob
 from collections import defaultdict
 from collections.abc import Container, Sequence
@@ -8,7 +9,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
-from fleetgrad.config.replica import ClusterLayout
+from fleetgrad.config.replica import ClusterLayout, load_administrator_config
 from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout
@@ -24,6 +25,7 @@ from fleetgrad.server.admin.client.receipts import RECEIPTS_DIRECTORY, Receipt, 
 from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
 from fleetgrad.server.files import write_file_durably
+from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE
 from fleetgrad.storage.archive import Archive
 
 _Value = TypeVar("_Value")
@@ -51,11 +53,16 @@ def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
     archive.append_entries([create_entry(archive.state, body, unix_time)])
 
 
-def _list_renamed_directories(missing_path: Path) -> list[Path]:
-    """Return the paths that differ from `missing_path` only in its first component that does not exist."""
-    ancestor = next(path for path in missing_path.parents if path.exists())
-    _, *parts = missing_path.relative_to(ancestor).parts
-    return sorted(ancestor.glob("/".join(["*", *map(glob.escape, parts)]))) if parts else []
+def _list_renamed_directories(source: BackupSource) -> list[Path]:
+    """If the source's directory is missing or another cluster's, return paths with one other component."""
+    path = Path(source.receipts_directory)
+    with contextlib.suppress(InputError, OSError):
+        authority_path = load_administrator_config(path.parent).credentials_path / REPLICA_AUTHORITY_FILE
+        if authority_path.read_text() == source.replica_authority_pem:
+            return []
+    parts = [glob.escape(part) for part in path.parts[1:]]
+    patterns = ["/".join([*parts[:index], "*", *parts[index + 1 :]]) for index in range(len(parts) - 1)]
+    return sorted({match for pattern in patterns for match in Path(path.parts[0]).glob(pattern)})
 
 
 def _has_unread_changes(archive: Archive, receipts: dict[Path, Receipt], read_names: Container[str]) -> bool:
@@ -80,10 +87,10 @@ def collect_receipts(
             f"the receipt {source.receipt_name} of {source.receipts_directory}, "
             "which took the backup, is missing, and so may be later ones"
         )
-    if source and not source_paths:
+    if source:
         failures += [
-            f"{source.receipts_directory}, which took the backup, is missing, and {path} has later receipts"
-            for path in _list_renamed_directories(Path(source.receipts_directory))
+            f"{source.receipts_directory}, which took the backup, has changed, and {path} has later receipts"
+            for path in _list_renamed_directories(source)
             if _has_unread_changes(archive, read_receipts(path, public_keys)[0], unique_items)
         ]
     return ReceiptFiles(dict(unique_items.values()), list(dict.fromkeys(failures)))

@@ -20,7 +20,8 @@ _MAX_EPISODE_COUNT = 32
 _STEPS_PER_POPULATION = 2048
 _TOLERANCE = 1e-4
 """Relative to the value's scale: about 1,000 roundings of a float32."""
-_MAX_SCALE_TO_MEDIAN = 10.0
+_MAX_SCALE_RATIO = 80.0
+"""A small value may differ by 0.8%: a steep function, such as a Gaussian's tail, amplifies rounding."""
 _STRICT_STEP_COUNT = 16
 _MAX_ERROR_GROWTH = 100.0
 """Chaotic dynamics amplify rounding errors. After the strict steps, only a faster growth is a difference."""
@@ -80,12 +81,12 @@ def omit_simulator(probe: FloatArray) -> FloatArray:
 
 
 def _compute_scales(values: FloatArray) -> FloatArray:
-    """Return each value's scale. A rare large value, such as a penalty, sets only its own."""
+    """Return the largest magnitude for each value, limited so that a large penalty hides no other change."""
     magnitudes = np.abs(values, dtype=np.float64)
     if not magnitudes.any():
         return np.ones_like(magnitudes)
-    typical_scale = min(magnitudes.max(), _MAX_SCALE_TO_MEDIAN * np.median(magnitudes[magnitudes > 0]))
-    scales: FloatArray = np.maximum(magnitudes, typical_scale)
+    max_scales = _MAX_SCALE_RATIO * np.maximum(magnitudes, np.median(magnitudes[magnitudes > 0]))
+    scales: FloatArray = np.minimum(magnitudes.max(), max_scales)
     return scales
 
 
