@@ -9,6 +9,9 @@ In the first hour, honest fleets of 200, 400, 500, 750 and 1,200 online now paus
 
 A weaker pause rule was rejected. Of 400 active agents in 8 rounds, the honest 320 can supply as few as 27 rows, so adversaries can be half of an ordinary round of 54.
 
+The demo's pauses had another cause. On three cores, 7 of its 8 pauses after the first version came while slow links were still joining.
+Rounds now [leave out some new agents' rows](learning-1-chosen-slots.md) instead. In one run each, 1 round paused after the first version, and 49 of 58 rounds committed instead of 46.
+
 **Test.** `test_small_honest_fleet_rarely_pauses` in `tests/simulation/test_fleet_events.py`. Without the fix, 42 of its 120 rounds pause.
 
 **Cost.** Devices submit up to four times as often. [Earlier runs](carrier-outages.md) used 101 KB an hour with windows of 2 rounds, and 44 KB with 8.

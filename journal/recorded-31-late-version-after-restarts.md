@@ -4,8 +4,21 @@
 
 **How it showed.** It took 34 to 45 s against a goal of 30 s; see [the measurements](late-versions.md).
 
-**Cause.** Unknown. The experiment takes half an hour, and was not repeated.
+**Cause.** Rounds lack rows after the restart, apparently because agents on slow links cannot repeat a lost submission in time.
+One full run, after the second fix of [learning-1](learning-1-chosen-slots.md), had all processes on three shared cores:
 
-**Fix.** None.
+| Seconds before a round | First version | Rows of the required ones, in the last two rounds |
+|---|---|---|
+| 1 | 25.3 s | 162 of 177, 318 of 301 |
+| 6 | 21.6 s | 8 of 129, 176 of 165 |
+| 11 | **35.2 s** | 122 of 129, 266 of 237 |
+| 16 | **40.2 s** | 261 of 301, 422 of 393 |
+| 21 | 15.3 s | 387 of 463, 806 of 757 |
+| 26 | 18.8 s | 329 of 585, 678 of 677 |
 
-**Test.** `tests/known_issues/test_availability.py` runs that experiment with `--runxfail`. That test has not been run.
+In both misses, the first round due paused, and the next one closed as early as it may, 24 s later. The first had too few rows even for random slots.
+The second had too few for the surplus, which unused slots now raise. So that fix can make a miss more likely. The last two trials had larger rounds.
+
+**Fix.** None. Committing fewer rows would break the adversary bound, and [a third copy of each submission](late-versions.md) costs a tenth more traffic. Neither was tried.
+
+**Test.** `tests/known_issues/test_availability.py` runs this command with `--runxfail`. It takes half an hour, so CI omits it. The run above fails its assertion.
