@@ -21,6 +21,7 @@ The learner alone has errors of 0.22 to 0.32. The last column is the gain under 
 
 Votes seldom retain a rare group's members, so the weights slow its training. The longer step makes up for that. On `inventory` such a step lowered the honest gain, so it starts at a mean gain of 0.6.
 **These two factors were tuned on the test's task alone.** Seeds 8 to 11, which were not used for that, have ratios of 0.33 to 0.45. Seed 0 has 0.42. The values from 0.6 to 0.8 were not tuned.
+The committed rule has rare-group gains of 0.798, 0.87, 0.91 and 0.85 on seeds 0 to 3, which is below the table's last row.
 
 **Test.** `test_fleet_corrects_shifted_ranges` has its original 20 rounds and limit of 0.5.
 

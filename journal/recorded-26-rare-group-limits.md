@@ -17,6 +17,8 @@ Twice the members' step reached 0.94 on all four, but oscillated with shifted ra
 
 The test now requires `bound < 0.07` with 128 simulator rows from the honest distribution. It keeps the cases with the zero row, with a bound below 0.135. In both, the error itself must be below 0.07; with the zero row it is at most 0.054.
 
+**Open.** On the original inputs, 0.135 is a looser limit, so `test_bound_on_the_direction_error_is_small` keeps 0.07 as an expected failure.
+
 ## The optimizer's state (open)
 
 It has 549 bytes against the original 512: 37, and 4 for each of 128 `retained_members`. `StepResult` documented "at most about 1 KB" then as now.

@@ -12,7 +12,7 @@ import pytest
 from fleetgrad.server.supervisor import membership
 from fleetgrad.storage.etcd_client import EtcdError
 from tests.cluster.harness import wait_until
-from tests.cluster.test_membership import A, B, C, D, E, EtcdMembership
+from tests.cluster.test_membership import A, B, C, CrashError, D, E, EtcdMembership
 
 PAUSE_HOOK = """
 import os, signal
@@ -115,11 +115,12 @@ def test_eviction_by_a_paused_supervisor_removes_no_voter():
         await etcd.promote_learner(member_id)
         await etcd.rejoin_replica(C, 3)
         etcd.remaining_change_count = 1
+        if member_id not in etcd.members:
+            raise CrashError  # etcd refuses the request, and the supervisor ends as it does after a removal
         await etcd.remove_member(member_id)
 
     etcd.remove_member = remove_after_pause
-    with contextlib.suppress(KeyError):  # etcd no longer has the member
-        asyncio.run(etcd.rejoin_replica(E))
+    asyncio.run(etcd.rejoin_replica(E))
     assert min(etcd.voter_counts) == 4
 
 

@@ -128,7 +128,9 @@ def test_adversaries_that_were_active_before_a_cut_off_stay_within_the_bound(
     assert version_count > 0 or honest_count < 600
 
 
-@pytest.mark.parametrize("outage_rounds", [3 * WINDOW_ROUNDS, 70 * WINDOW_ROUNDS])
+@pytest.mark.parametrize(
+    "outage_rounds", [3 * WINDOW_ROUNDS, pytest.param(70 * WINDOW_ROUNDS, marks=pytest.mark.slow)]
+)
 def test_adversaries_cannot_replace_the_agents_that_do_not_return_from_an_outage(fleet, outage_rounds):
     for _ in range(outage_rounds):
         fleet.coordinator.close_round([])

@@ -6,7 +6,7 @@ import pytest
 from tests.agent import test_home_controller
 from tests.envs import test_buildings
 from tests.estimation import test_pathwise
-from tests.learning import test_learner, test_linearization, test_trusted_steps
+from tests.learning import test_defence, test_learner, test_linearization, test_trusted_steps
 from tests.learning.harness import Fleet, GroupedTask
 
 pytestmark = pytest.mark.slow
@@ -23,6 +23,15 @@ def test_rare_group_has_most_of_its_gain_after_30_rounds_on_every_seed():
         fleet = Fleet(GroupedTask(), seed=seed)
         fleet.train_policy(30, attack=test_trusted_steps.reverse_rare_group, rotation_rounds=10)
         assert test_trusted_steps.evaluate_rare_gain(fleet) > 0.8
+
+
+@expect_failure("recorded-26: the theorem's bound exceeds 0.07 if the simulator's rows have no variance")
+def test_bound_on_the_direction_error_is_small():
+    for attack in test_defence.ATTACKS:
+        for signal in (0, 0.1, 0.7):
+            test_defence.assert_direction_error_is_bounded(
+                attack, signal, 0 * test_defence.AXES[:1], max_bound=0.07
+            )
 
 
 @expect_failure("recorded-26: retained_members makes the optimizer's state exceed 512 bytes")

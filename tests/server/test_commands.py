@@ -303,6 +303,7 @@ def test_rollout_change_is_logged_without_its_key(run, cluster):
     assert all("rollout" not in record for record in wait_until(list_records))
 
 
+@pytest.mark.slow
 def test_backup_age_counts_only_successful_backups(run, admin, tmp_path):
     def get_backup_age():
         pages = [fetch_public_page(replica, "/metrics")[1] for replica in admin.replicas]
