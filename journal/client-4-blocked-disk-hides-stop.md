@@ -8,4 +8,4 @@ Found by a model tester of the clients. With a frozen file system, `policy.may_a
 
 **Test.** `test_blocked_write_suspends_the_permission` in tests/agent/test_callbacks.py.
 
-**Cost.** Such a device also stops acting without a stop, and its listener is not told. `BuildingController.choose_setpoint` writes in its caller's thread, so by reading it still blocks on such a disk.
+**Cost.** Such a device also stops acting without a stop, and its listener is not told. `BuildingController.choose_setpoint` blocked too: see [client-4a](client-4a-frozen-disk-blocks-setpoints.md).

@@ -2,6 +2,7 @@
 
 import math
 import random
+import threading
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from fleetgrad.agent import building
 from fleetgrad.agent.building import BuildingController, Readings
 from fleetgrad.agent.policy_sync import Policy
-from fleetgrad.agent.store import FileStore
+from fleetgrad.agent.store import FileStore, write_private_file
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.protocol.messages import DeviceFault
@@ -318,3 +319,27 @@ def test_idle_setpoint_in_a_log_of_release_0_5_0_is_no_override(tmp_path):
     del document["is_policy"]
     FileStore(tmp_path).write("day-0", document)
     assert choose_setpoints(create_controller(tmp_path), 32, 1, 22) == (22, 20)
+
+
+def test_blocked_write_does_not_block_the_setpoints(tmp_path, monkeypatch):
+    def write_file(*arguments):
+        writer_threads.append(threading.current_thread())
+        assert is_released.wait(20)
+        write_private_file(*arguments)
+
+    def choose_setpoint(day_index, hour):
+        return controller.choose_setpoint(
+            None, create_plan(32, day_index), hour, Readings(24, 32, 0.5, 1), 22
+        )
+
+    controller, is_released, writer_threads = create_controller(tmp_path), threading.Event(), []
+    with monkeypatch.context() as patch:
+        patch.setattr("fleetgrad.agent.store.write_private_file", write_file)
+        patch.setattr("fleetgrad.agent.building_log._WRITE_TIMEOUT_SECONDS", 0.05, raising=False)
+        assert choose_setpoint(0, 23).cooling == choose_setpoint(1, 0).cooling == 22
+        assert controller.fault == DeviceFault.STORAGE and not list(tmp_path.iterdir())
+        is_released.set()
+        controller._records._writer.join()
+    assert len(writer_threads) == 1
+    choose_setpoint(1, 1)
+    assert {path.name for path in tmp_path.iterdir()} == {"control-state", "day-0", "day-1"}

@@ -158,6 +158,17 @@ def test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget):
     world.run_until(lambda: not may_act(device), HOUR)
 
 
+@pytest.mark.parametrize("byte_budget", [30_000, 300_000])
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_lost_fetches_do_not_silence_an_agent_on_a_full_disk(byte_budget, lost_count):
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FailingStore(), loss=1.0, byte_budget=byte_budget)
+    device.store.error_number = errno.ENOSPC
+    world.run_until(lambda: len(device.requests) == lost_count, 30)
+    device.loss = 0.0
+    world.run_until(lambda: may_act(device), 60)
+
+
 def test_lease_expires_without_a_poll(device):
     now = device.get_clock_time()
     assert device.agent.get_policy(now + LEASE_SECONDS - 60).may_act

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from fleetgrad.agent.actor import Actor
+from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.protocol.messages import DeviceActivity
 from tests.agent.test_actor import BASIS, OBSERVATION, create_policy
 
@@ -125,3 +126,22 @@ def test_gradual_harm_is_refused(episode_count):
 
 def test_stationary_returns_start_no_trial():
     assert all(run_episodes(Actor(BASIS, 0), np.random.default_rng(0).normal((-2, -1), 1, (2000, 2))))
+
+
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_seasons_cause_no_refusal_of_a_slightly_better_policy(is_partial):
+    means = np.add.outer(1.5 * np.cos(2 * np.pi * np.arange(365) / 365), [-3.3, -3])
+    for seed in range(20):
+        check, decisions = ReturnCheck(), []
+        for alternatives in np.random.default_rng(seed).normal(means, 0.3):
+            decisions.append(int(check.allows_policy))
+            check.record_episode(alternatives[decisions[-1]], is_partial)
+        assert "00" not in "".join(map(str, decisions)) and sum(decisions) >= 335
+
+
+@pytest.mark.parametrize("episode_count", [20, 40, 60])
+@pytest.mark.parametrize("fallback_return", [-6, -9])
+def test_decline_that_continues_after_a_won_trial_is_refused(episode_count, fallback_return):
+    means = np.linspace((fallback_return, -1), (fallback_return, -10), episode_count)
+    returns = np.random.default_rng(0).normal(np.pad(means, ((64, 120), (0, 0)), "edge"), 0.3)
+    assert sum(run_episodes(Actor(BASIS, 0), returns)[-40:]) == 4

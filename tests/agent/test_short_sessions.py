@@ -67,3 +67,30 @@ def test_short_sessions_without_a_wall_clock_receive_a_stop_within_an_hour_of_up
     assert may_act(device)
     run_sessions(device, 60, 60, 70)
     assert not may_act(device)
+
+
+@pytest.mark.parametrize("steps_at_restart", [True, False])
+def test_correction_of_an_earlier_clock_does_not_reset_the_meter(steps_at_restart):
+    world, offset = World(SMALL_SPEC, round_seconds=300), 0
+    device = Controller(world, get_unix_time=lambda: world.now + offset)
+    for _ in range(3):
+        run_sessions(device, 1, 310, 310)
+        assert device.agent.get_metered_bytes(device.get_clock_time()) >= device.sum_bytes() > 0
+        offset = -2 * HOUR
+        if steps_at_restart:
+            device.start_agent()
+        device.agent.save_state(device.get_clock_time())
+        offset = 0
+
+
+def test_correction_of_an_earlier_clock_allows_no_fetch_beyond_the_budget():
+    world, offset = World(), 0
+    world.change_blocks(40)
+    device = Controller(world, get_unix_time=lambda: world.now + offset, byte_budget=30_000)
+    for _ in range(60):
+        run_sessions(device, 1, 10, 10)
+        offset = -2 * HOUR
+        device.start_agent()
+        device.agent.save_state(device.get_clock_time())
+        offset = 0
+    assert device.compute_max_hourly_bytes() <= 30_000

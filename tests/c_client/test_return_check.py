@@ -11,6 +11,8 @@ def test_decisions_are_those_of_the_python_agent(sanitized_directory):
     rng = np.random.default_rng(0)
     returns = rng.normal(size=(3000, 2)) + rng.normal(0, 10, (100, 2)).repeat(30, axis=0)
     returns = np.vstack([returns, rng.normal(np.linspace((0, 30), (0, -30), 1500))])  # gradual harm
+    cycle = np.column_stack([np.zeros(4000), np.clip(20 * np.cos(np.arange(4000) / 60), -2, 15)])
+    returns = np.vstack([returns, rng.normal(cycle, 0.5)])  # declines that continue after a trial
     returns[::97] = returns[1000:1500, 0] = np.nan
     text = " ".join(map(repr, returns.ravel().tolist()))
     output = subprocess.check_output([sanitized_directory / "replay_returns"], input=text, text=True)

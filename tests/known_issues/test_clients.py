@@ -1,12 +1,32 @@
 """Open bugs of the agent."""
 
 import errno
+import shutil
 
 import pytest
 
+from fleetgrad.agent.store import FileStore
+from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 from tests.agent.test_lease import FailingStore, may_act, restart_offline
+from tests.agent.test_short_sessions import run_sessions
+from tests.c_client.conftest import build_programs
+from tests.c_client.harness import CDevice
+from tests.c_client.test_program import create_gateway, fetch_policy
+
+
+@pytest.fixture(scope="module")
+def c_program(tmp_path_factory):
+    return build_programs(tmp_path_factory.mktemp("build"), "CFLAGS=-O0") / "fleetgrad-client"
+
+
+@pytest.fixture
+def c_device(c_program, tmp_path):
+    with CDevice(c_program, tmp_path, create_gateway()) as device:
+        device.world.commit_round()
+        assert fetch_policy(device, "--activity", "1")["may_act"]
+        yield device
 
 
 @pytest.mark.xfail(strict=True, reason="recorded-8: a disk that refused every write has no trace of the stop")
@@ -32,3 +52,63 @@ def test_budget_holds_through_a_restart_every_minute_on_a_full_disk():
         world.run_for(60)
         device.start_agent()
     assert device.compute_max_hourly_bytes() <= 30_000
+
+
+@pytest.mark.xfail(strict=True, reason="client-1a: until the first reply, a fetch relies on the wall clock")
+@pytest.mark.parametrize("loss", [0.0, 1.0])
+def test_full_budget_holds_if_the_clock_steps_forward_at_each_restart(loss):
+    world, offset = World(), 0
+    world.change_blocks(200)
+    device = Controller(world, get_unix_time=lambda: world.now + offset, byte_budget=30_000)
+    world.run_for(2900)
+    device.loss = loss
+    for _ in range(60):
+        offset += 2 * HOUR
+        run_sessions(device, 1, 10, 10)
+    assert device.compute_max_hourly_bytes() <= 30_000
+
+
+@pytest.mark.xfail(strict=True, reason="recorded-8a: neither the disk nor the cluster has the revocation")
+def test_revocation_on_a_read_only_disk_outlasts_a_restart_and_a_restore():
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FailingStore())
+    world.run_until(lambda: may_act(device), 60)
+    device.store.error_number = errno.EROFS
+    world.commit_entry(Revocation([device.agent_index]))
+    world.run_until(lambda: not may_act(device), HOUR)
+    restored = Controller(World(SMALL_SPEC), store=device.store)
+    restored.world.run_until(restored.count_applied, HOUR)
+    assert not may_act(restored)
+
+
+@pytest.mark.xfail(strict=True, reason="recorded-8a: neither the disk nor the cluster has the revocation")
+def test_c_revocation_on_a_read_only_disk_outlasts_a_restore(c_device):
+    for name in ("lock", "revoked"):  # unlike a file mode, a symlink loop also fails the writes of root
+        (c_device.state_directory / name).unlink(missing_ok=True)
+        (c_device.state_directory / name).symlink_to(name)
+    c_device.world.commit_entry(Revocation([2]))
+    c_device.run_command("fetch")
+    c_device.gateway = create_gateway()
+    c_device.gateway.world.commit_round()
+    assert not fetch_policy(c_device)["may_act"]
+
+
+@pytest.mark.xfail(strict=True, reason="lease-5: the original directory has no trace of the copy's stop")
+def test_return_to_the_original_state_directory_does_not_undo_a_stop(tmp_path):
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FileStore(tmp_path / "a"), get_unix_time=lambda: world.now)
+    world.run_until(lambda: may_act(device), 60)
+    device.store = FileStore(shutil.copytree(tmp_path / "a", tmp_path / "b"))
+    world.commit_entry(create_rollout(0.0))
+    run_sessions(device, 1, 60, 60)
+    device.store = FileStore(tmp_path / "a")
+    restart_offline(device)
+    assert not may_act(device)
+
+
+@pytest.mark.xfail(strict=True, reason="lease-6: release 0.6.0 saved no report that `submit` could repeat")
+def test_c_submit_on_released_state_keeps_the_report(c_device):
+    (c_device.state_directory / "report").unlink()
+    c_device.submit_gradient(c_device.write_gradient(0, 1))
+    (session,) = c_device.world.gateways[0].list_sessions()
+    assert session.report.activity == 1

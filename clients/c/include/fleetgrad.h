@@ -273,9 +273,9 @@ uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 /* Check of the measured returns, as docs/controller.md describes. Start with a zeroed structure. */
 
 typedef struct {
-    uint32_t episode_count, remaining_count, delay_count;
-    double mean, variance, cumulative_drop, policy_advantage, fallback_return, min_mean;
-    bool keeps_reference;
+    uint32_t episode_count, remaining_count, delay_count, decline_delay_count;
+    double mean, variance, cumulative_drop, policy_advantage, fallback_return, fallback_sum, min_mean;
+    bool keeps_reference, has_min_mean;
 } fg_return_check;
 
 /* Returns false if the next episode must run the fallback. */

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import threading
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -21,6 +22,8 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import DeviceFault
 
+_WRITE_TIMEOUT_SECONDS = 10.0
+
 Value = TypeVar("Value")
 logger = logging.getLogger(__name__)
 
@@ -37,6 +40,8 @@ class DayLog:
         self.fault = DeviceFault.NONE
         """STORAGE from a failed read or write until the next day that follows a logged hour."""
         self._has_recorded = False
+        self._writer: threading.Thread | None = None
+        self._unsaved_documents: dict[str, Document] = {}
         names = map(_get_file_name, range(LOG_DAY_COUNT))
         records = filter(None, (self._read_document(name, self._decode_day) for name in names))
         self._records = sorted(records, key=lambda record: record.sequence)
@@ -133,8 +138,23 @@ class DayLog:
         return None
 
     def _write_document(self, name: str, document: Document) -> None:
-        try:
-            FileStore(self._directory).write(name, document)
-        except OSError as error:
-            logger.error("cannot save name=%r, which stays in memory: %r", name, error)
-            self.fault = DeviceFault.STORAGE
+        """Wait at most `_WRITE_TIMEOUT_SECONDS`. While a write blocks, keep `document` for a later call."""
+        self._unsaved_documents[name] = document
+        if not (self._writer and self._writer.is_alive()):
+            documents, self._unsaved_documents = self._unsaved_documents, {}
+            self._writer = threading.Thread(target=self._write_files, args=(documents,), daemon=True)
+            self._writer.start()
+            self._writer.join(_WRITE_TIMEOUT_SECONDS)
+            if not self._writer.is_alive():
+                self._writer = None
+                return
+        logger.error("cannot save name=%r yet: a write exceeds %g s", name, _WRITE_TIMEOUT_SECONDS)
+        self.fault = DeviceFault.STORAGE
+
+    def _write_files(self, documents: dict[str, Document]) -> None:
+        for name, document in documents.items():
+            try:
+                FileStore(self._directory).write(name, document)
+            except OSError as error:
+                logger.error("cannot save name=%r, which stays in memory: %r", name, error)
+                self.fault = DeviceFault.STORAGE

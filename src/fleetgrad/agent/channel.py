@@ -138,6 +138,11 @@ class Channel:
         )
         return self.meter.sum_recent_bytes(seconds, now) - burst_bytes
 
+    def count_overdue_requests(self) -> int:
+        """Return how many requests, other than hedges, got no reply in time and still hold a reservation."""
+        unanswered = [sent for sent in self._sent.values() if not (sent.is_hedge or sent.received_parts)]
+        return sum(sent.timeout_time == math.inf for sent in unanswered)
+
     def sum_overdue_bytes(self, now: float) -> int:
         """Return the bytes reserved for replies that are no longer awaited, and probably lost."""
         byte_counts = [sent.reserved_bytes for sent in self._sent.values() if sent.timeout_time == math.inf]

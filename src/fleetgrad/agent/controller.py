@@ -168,7 +168,8 @@ class Agent:
             self._outbox.unreported_submissions.clear()
             self._save_session(now)
         if self._persistence is not None:
-            if now >= self._next_save_time:
+            # The first save shows whether the store works, which determines the first fetch's budget.
+            if now >= self._next_save_time or self._save_time == -math.inf:
                 self._save_session(now)
             self._sender.has_unsaved_meter = self._persistence.has_only_failed_saves
         if not is_online:

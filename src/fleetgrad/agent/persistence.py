@@ -69,8 +69,10 @@ class Persistence:
         self._saved_lease_state: tuple[bool, bool] | None = (False, False)
         """(is_valid, is_revoked), or None after a failed write."""
         self._restored_expiry_time = -math.inf
-        self._last_round: Document | None = None
-        """The `index` of the round that the last reply named, and the `unix_time` of its arrival."""
+        self._last_reply: Document | None = None
+        """Its `round_index`, and the `unix_time` of its arrival."""
+        self._last_reply_time = -math.inf
+        """On the clock of `aged_meter`, which includes the unconfirmed downtime."""
         self._is_lease_pending = False
         self._start_time = self._restored_unix_time = math.inf
         self.has_only_failed_saves = self._has_saved_session = False
@@ -84,10 +86,11 @@ class Persistence:
         if session := self._store.read("session"):
             unix_time = session["lease"]["unix_time"] if "lease" in session else math.inf
             elapsed_seconds = max(self._get_unix_time() - unix_time, 0)
-            self._channel.restore(session["channel"], now, elapsed_seconds)
+            last_reply = session.get("last_reply") if session["owner"] == self._owner else None
+            downtime_seconds = self._restore_last_reply(last_reply, elapsed_seconds, now)
+            self._channel.restore(session["channel"], now, downtime_seconds)
             if session["owner"] == self._owner:
                 self._outbox.restore(session["outbox"])
-                self._last_round = session.get("last_round")
                 if "head" in session:
                     self._chain.restore(session["head"], now - elapsed_seconds)
         document = self._store.read("policy")
@@ -99,6 +102,14 @@ class Persistence:
             self._saved_lease_state = (not is_revoked, is_revoked)
             if not is_revoked and session and session["owner"] == self._owner and "lease" in session:
                 self._restore_lease_time(session["lease"], now)
+
+    def _restore_last_reply(self, document: Document | None, elapsed_seconds: float, now: float) -> float:
+        """Return the downtime: `elapsed_seconds`, less any part that only corrects an earlier clock."""
+        if document:
+            if (reply_age := self._get_unix_time() - document["unix_time"]) >= 0:
+                elapsed_seconds = min(elapsed_seconds, max(reply_age - document["age"], 0))
+            self._last_reply, self._last_reply_time = document, now - elapsed_seconds - document["age"]
+        return elapsed_seconds
 
     def _restore_lease_time(self, document: Document, now: float) -> None:
         """A restart costs at least the time that was not saved, so no wall clock adds running time."""
@@ -116,15 +127,17 @@ class Persistence:
         return self._store.read_change_time("lease") if isinstance(self._store, FileStore) else None
 
     def record_schedule(self, schedule: Schedule, round_trip_seconds: float, now: float) -> None:
-        """Age the byte meter by the downtime, unless the wall clock has advanced more than the rounds."""
-        previous, meter, unix_time = self._last_round, self._channel.meter, self._get_unix_time()
-        self._last_round = {"index": schedule.round_index, "unix_time": unix_time}
+        """Age the byte meter by the downtime, unless it and the uptime exceed the time of the rounds."""
+        previous, reply_age, meter = self._last_reply, now - self._last_reply_time, self._channel.meter
+        self._last_reply = {"round_index": schedule.round_index, "unix_time": self._get_unix_time()}
+        self._last_reply_time = now
         if meter.aged_meter is None:
             return
         is_confirmed = False
         if previous:
-            max_seconds = (schedule.round_index + 1 - previous["index"]) * schedule.round_milliseconds / 1000
-            is_confirmed = unix_time - previous["unix_time"] <= max_seconds + round_trip_seconds
+            round_count = schedule.round_index + 1 - previous["round_index"]
+            max_seconds = round_count * schedule.round_milliseconds / 1000
+            is_confirmed = reply_age <= max_seconds + round_trip_seconds
         meter.resolve_downtime(is_confirmed)
         self.save_session(now)
 
@@ -178,7 +191,7 @@ class Persistence:
             "channel": self._channel.to_document(now),
             "outbox": self._outbox.to_document(),
             "head": self._chain.to_document(now),
-            "last_round": self._last_round,
+            "last_reply": self._last_reply and self._last_reply | {"age": now - self._last_reply_time},
             "lease": {
                 "remaining_seconds": max(expiry_time - now, 0),
                 "unix_time": unix_time,

@@ -10,6 +10,7 @@ _MIN_EPISODE_COUNT, _AVERAGED_EPISODE_COUNT = 8, 32
 _DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
 """Of Page's cumulative sum, in standard deviations of the returns. A trial needs three bad episodes."""
 _TRIAL_EPISODE_COUNT, _REFUSAL_EPISODE_COUNT = 8, 32
+_PAIR_COUNT = _TRIAL_EPISODE_COUNT // 2
 
 
 class ReturnCheck:
@@ -22,13 +23,15 @@ class ReturnCheck:
         self._episode_count = self._remaining_count = 0
         """The second counts down the episodes of a refusal and then those of the trial that follows it."""
         self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
-        self._fallback_return = 0.0
+        self._fallback_return = self._fallback_sum = 0.0
         self._keeps_reference = False
         """True if a return is missing or an episode partial. A lasting drop then repeats the trial."""
         self._delay_count = 0
         """The episodes until a trial may start. Firmware may never measure the fallback's returns."""
         self._min_mean = -math.inf
-        """The highest lower limit of the reference so far. The mean crosses it in a gradual decline."""
+        """The highest of the reference's lower limits so far and the fallback's mean in the last trial."""
+        self._decline_delay_count = 0
+        """The episodes until a mean below `_min_mean` may start a trial."""
         self._is_refused = self._is_fallback_partial = False
 
     @property
@@ -50,6 +53,7 @@ class ReturnCheck:
                 self._fallback_return, self._is_fallback_partial = episode_return, is_partial
             elif math.isfinite(advantage := episode_return - self._fallback_return):
                 self._policy_advantage += advantage
+                self._fallback_sum += self._fallback_return
             else:
                 self._keeps_reference = True
                 if math.isfinite(episode_return) and not self._is_fallback_partial:
@@ -63,7 +67,9 @@ class ReturnCheck:
                     self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
                 if self._remaining_count or not self._keeps_reference:
                     self._episode_count = self._delay_count = 0
-                self._policy_advantage, self._keeps_reference = 0.0, False
+                    self._min_mean = -math.inf if self._is_refused else self._fallback_sum / _PAIR_COUNT
+                self._policy_advantage = self._fallback_sum = 0.0
+                self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
             return
         if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
             drop = (self._mean - episode_return) / (math.sqrt(self._variance) + 1e-12)
@@ -71,19 +77,24 @@ class ReturnCheck:
         if self._cumulative_drop == 0:
             self.record_reference(episode_return)
         self._delay_count = max(self._delay_count - 1, 0)
+        self._decline_delay_count = max(self._decline_delay_count - 1, 0)
         has_declined = self._episode_count == _AVERAGED_EPISODE_COUNT and self._mean < self._min_mean
         if self._delay_count:
             self._cumulative_drop = min(self._cumulative_drop, _TRIAL_THRESHOLD)
-        elif self._cumulative_drop > _TRIAL_THRESHOLD or has_declined:
+        elif self._cumulative_drop > _TRIAL_THRESHOLD:
             self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
+        elif has_declined and not self._decline_delay_count:
+            self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
+            # Each season starts such trials, so the fallback must win by one standard deviation per pair.
+            self._policy_advantage = _PAIR_COUNT * math.sqrt(self._variance)
 
     def record_reference(self, episode_return: float) -> None:
         """Call it after each episode in which the device had no policy or no permission to act."""
         if math.isfinite(episode_return):
-            has_limit = self._episode_count == _AVERAGED_EPISODE_COUNT
             self._episode_count = min(self._episode_count + 1, _AVERAGED_EPISODE_COUNT)
             weight, error = 1 / self._episode_count, episode_return - self._mean
             self._mean += weight * error
             self._variance = (1 - weight) * (self._variance + weight * error * error)
-            limit = self._mean - _DRIFT_ALLOWANCE * math.sqrt(self._variance)
-            self._min_mean = max(self._min_mean, limit) if has_limit else limit
+            if self._episode_count == _AVERAGED_EPISODE_COUNT:
+                limit = self._mean - _DRIFT_ALLOWANCE * math.sqrt(self._variance)
+                self._min_mean = max(self._min_mean, limit)

@@ -42,7 +42,8 @@ _PIPELINED_RESERVABLE_SHARE = 0.1
 _MAX_OVERDUE_SHARE = 0.25
 """Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
 _MIN_CREDITED_UPTIME_SECONDS = 180.0
-"""Its share of the default budget lets a process that cannot save fetch at once, and from each replica."""
+"""Its share of the default budget lets a process that cannot save fetch at once."""
+_MAX_CREDITED_RETRY_COUNT = 3
 _MIN_PART_COUNT = 2
 """An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
@@ -91,6 +92,9 @@ class Sender:
         restored_bytes = meter.get_committed_bytes(now) - meter.reserved_bytes - meter.process_bytes
         share = max(uptime_seconds, _MIN_CREDITED_UPTIME_SECONDS) / HOUR_SECONDS
         process_budget = max(share * self._byte_budget, self.min_byte_budget)
+        # A lost request keeps its reservation, which must not prevent a fetch from the next replica.
+        retry_count = min(self._channel.count_overdue_requests(), _MAX_CREDITED_RETRY_COUNT)
+        process_budget += retry_count * self.min_byte_budget
         return min(restored_bytes / _FETCH_SHARE + process_budget, self._byte_budget)
 
     def count_affordable_padded_fetches(self, now: float) -> int:

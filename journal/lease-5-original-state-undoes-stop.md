@@ -1,0 +1,10 @@
+# lease-5: A return to the original state directory undoes a stop (open)
+
+Found by a model tester of the device fixes. A firmware update copied the state to a second slot, which received the stop. An offline start of the first slot acted.
+
+**Cause.** The original directory has a valid lease with the right change time.
+
+**Why there is no fix.** That directory, its metadata and the clock equal those of a device that was switched off at the time of the copy, which must keep its lease.
+It is a further case of [recorded-8](recorded-8-disk-refuses-a-stop.md), and lasts until the next exchange or the end of the lease. Slots that share one state directory avoid it.
+
+**Test.** `test_return_to_the_original_state_directory_does_not_undo_a_stop` in tests/known_issues/test_clients.py is expected to fail.
