@@ -14,3 +14,4 @@ Trusting the wall clock alone was rejected without a trial: one forward step wou
 **Cost.** One more write for each start and exit, and the session's optional fields `last_reply` and `aged_meter`. If the clock steps forward at a restart with a full meter, the fetches up
 to the first reply can [exceed the budget](client-1a-clock-steps-exceed-budget.md). No rounds confirm a long outage of the cluster. After one, a device with 10 s sessions skipped one hourly session, after the first had reached the cluster.
 A device with a frozen clock whose short sessions all end in a power cut still ages its meter only up to each last save.
+Rounds that always overrun confirm no downtime. In virtual time, with 60 s rounds that took 66 s and a budget of 30,000, 60 hourly sessions of 10 s sent 20 gradients instead of 60, and 59 got a reply.
