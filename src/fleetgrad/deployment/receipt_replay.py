@@ -68,7 +68,7 @@ def _list_renamed_directories(source: BackupSource) -> list[Path]:
 def _has_unread_changes(archive: Archive, receipts: dict[Path, Receipt], read_names: Container[str]) -> bool:
     unread_files = ReceiptFiles({path: r for path, r in receipts.items() if path.name not in read_names}, [])
     _, epochs = order_receipts(_remove_trial_receipts(archive, unread_files).receipts.values(), archive.state)
-    return any(epochs)
+    return bool(epochs[0])  # later epochs are of restored clusters, and not of the renamed directory
 
 
 def collect_receipts(
