@@ -11,3 +11,5 @@ warns, and `--scenario` applies them.
 **Test.** `tests/reports/test_calendars.py`.
 
 **Cost.** The report downloads every earlier job.
+
+The union of events caused [pilot-6](pilot-6-corrected-event-still-counts.md), whose fix replaced it.

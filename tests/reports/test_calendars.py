@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from fleetgrad.cli.rollout import _read_rollout
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.coordinator.job import read_job
+from fleetgrad.envs.buildings.calendar import read_calendar
 from fleetgrad.reports.rollout.arms import find_experiment
+from fleetgrad.reports.rollout.calendars import CommittedCalendar, resample_calendars
 from fleetgrad.reports.rollout.readings import MeterReadings
 from fleetgrad.reports.rollout.report import create_report
 from tests.coordinator.test_job import update_job
@@ -42,4 +44,23 @@ def test_update_adds_past_events_but_changes_no_past_price(tmp_path, monkeypatch
 
     assert report_after_update(5, 0.1, 13) == pytest.approx((4.8, 1, 0), rel=1e-4)
     assert report_after_update(24, 0.2, 13) == pytest.approx((8.4, 1, 1), rel=1e-4)
-    assert report_after_update(72, 0.9, 14) == pytest.approx((8.4, 2, 1), rel=1e-4)
+    assert report_after_update(72, 0.9, 14) == pytest.approx((8.4, 2, 2), rel=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("new_events", "expected_indexes", "warning_count"),
+    [([(13, 20)], [27], 0), ([(13, 12), (13, 20)], [19, 27], 0), ([(14, 12)], [19, 43], 1)],
+)
+def test_update_replaces_the_events_of_each_local_day_on_which_it_has_one(
+    tmp_path, new_events, expected_indexes, warning_count
+):
+    def create_calendar(events, end_time):
+        rows = [f"2026-07-{day} {hour}:00,2026-07-{day} {hour + 1}:00" for day, hour in events]
+        (path := tmp_path / "events").write_text("\n".join(["start,end", *rows]))
+        days = (datetime(2026, 7, day, tzinfo=UTC).date() for day in (12, 16))
+        config = CalendarConfig("America/Los_Angeles", *days, events_file=str(path))
+        return CommittedCalendar(config, read_calendar(config), end_time)
+
+    calendars = [create_calendar([(13, 12)], STARTS[72]), create_calendar(new_events, np.inf)]
+    _, event_fractions, warnings = resample_calendars(calendars, STARTS[:48], 3600)
+    assert (np.flatnonzero(event_fractions).tolist(), len(warnings)) == (expected_indexes, warning_count)

@@ -81,3 +81,13 @@ def test_intervals_cover_the_known_effect_after_departures():
     # At a rate of 5%, more than 3 of 10 have a probability of 0.1%.
     assert max(counts["missed"] for counts in results) <= 3
     assert sum(counts["unreliable"] for counts in results) < 2 * len(results)
+
+
+def test_large_meters_whose_share_rose_before_the_period_do_not_widen_its_interval():
+    pilot = start_pilot()
+    pilot.effect_kw[:] = departure_pilots.SAVING_KWH / 24
+    pilot.control_kw[:6] += 100
+    pilot.label_devices(5, range(6), type="office")
+    pilot.set_share(5, 1, type="office")
+    difference = pilot.create_report(7).metrics["energy_kwh"].difference
+    assert difference.low < departure_pilots.SAVING_KWH < difference.high < difference.low + 8

@@ -13,8 +13,8 @@ from fleetgrad.reports.rollout.departures import (
     AssignedArms,
     assign_departed_devices,
     compute_departed_share,
+    find_departure_time,
     find_reassigned_devices,
-    find_stop_time,
 )
 from fleetgrad.reports.rollout.history import (
     SETTLING_SECONDS,
@@ -42,8 +42,8 @@ class Experiment:
     fractions: FloatArray
     departed_shares: FloatArray
     """The share of the period in which each meter's device was not in its assigned arm."""
-    stop_times: FloatArray
-    """From this time on, the device's share is below that in `fractions`. Infinity if it is not."""
+    departure_times: FloatArray
+    """From this time on, the device's share differs from that in `fractions`. Infinity if it does not."""
     absent_arms: Sequence[ArmAssignment] = ()
     """Of the devices that have an assigned arm, but are not among the meters."""
     reference: "Experiment | None" = None
@@ -56,7 +56,7 @@ class Experiment:
             is_acting=self.is_acting[is_selected],
             fractions=self.fractions[is_selected],
             departed_shares=self.departed_shares[is_selected],
-            stop_times=self.stop_times[is_selected],
+            departure_times=self.departure_times[is_selected],
         )
 
     def trim_to_days(self, time_zone: tzinfo) -> "Experiment":
@@ -110,7 +110,7 @@ def _create_experiment(
         np.array([arm.may_act for arm in selected.values()]),
         np.array([arm.fraction for arm in selected.values()]),
         np.array([compute_departed_share(changes, arm.may_act, start, end) for changes, arm in devices]),
-        np.array([find_stop_time(changes, arm.fraction, end) for changes, arm in devices]),
+        np.array([find_departure_time(changes, arm.fraction, end) for changes, arm in devices]),
         list(absent_arms.values()),
     )
 

@@ -7,7 +7,12 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.environment import CalendarConfig
-from fleetgrad.envs.buildings.calendar import Calendar, is_within_calendar, resample_calendar
+from fleetgrad.envs.buildings.calendar import (
+    Calendar,
+    compute_hour_starts,
+    is_within_calendar,
+    resample_calendar,
+)
 
 
 class CommittedCalendar(NamedTuple):
@@ -28,11 +33,12 @@ class ResampledCalendar(NamedTuple):
 def resample_calendars(
     calendars: Sequence[CommittedCalendar], starts: FloatArray, duration: float
 ) -> ResampledCalendar:
-    """`calendars` are oldest first. A later one can add events and missing prices, but changes no others.
+    """`calendars` are oldest first. A later one adds missing prices, and replaces the events of a day.
 
+    It replaces them only if it has an event on that day, since an events file may omit past days.
     A tariff without dates fills every day of its calendar, including those before it was committed.
     """
-    prices, latest_prices, event_fractions = np.full((3, len(starts)), np.nan)
+    prices, latest_prices, event_fractions, latest_fractions = np.full((4, len(starts)), np.nan)
     is_hourly = False
     for config, calendar, end_time in calendars:
         if not (is_covered := (starts < end_time) & is_within_calendar(config, starts)).any():
@@ -42,7 +48,11 @@ def resample_calendars(
             latest_prices[is_covered] = new_prices
             prices = np.where(np.isnan(prices), latest_prices, prices)
         if new_fractions is not None:
-            event_fractions[is_covered] = np.fmax(event_fractions[is_covered], new_fractions)
+            day_indexes = np.searchsorted(compute_hour_starts(config)[0], starts[is_covered], side="right")
+            is_replaced = np.isnan(event_fractions)
+            is_replaced[is_covered] |= np.isin(day_indexes, day_indexes[new_fractions > 0])
+            latest_fractions[is_covered] = new_fractions
+            event_fractions = np.where(is_replaced, latest_fractions, event_fractions)
         lacks_changes = calendar.price_changes is None and calendar.event_changes is None
         is_hourly |= lacks_changes and not (new_prices is None and new_fractions is None)
     warnings = []
@@ -55,6 +65,11 @@ def resample_calendars(
         warnings.append(
             "cost uses the tariff that the job had in each interval, and a later update has other prices; "
             "pass --scenario if those are the right ones"
+        )
+    if not np.allclose(event_fractions, latest_fractions, equal_nan=True):
+        warnings.append(
+            "event_kw includes an earlier job's events on days for which a later update has none; "
+            "pass --scenario if they did not take place"
         )
     return ResampledCalendar(
         None if np.isnan(prices).any() else prices,

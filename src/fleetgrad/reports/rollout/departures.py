@@ -149,9 +149,9 @@ def find_reassigned_devices(history: ArmHistory, start: float, end: float) -> se
     return names
 
 
-def find_stop_time(changes: Sequence[ArmAssignment], fraction: float, end: float) -> float:
-    """Return the time from which the share stays below `fraction` until `end`, or infinity."""
-    last_changes = takewhile(lambda change: change.fraction < fraction, reversed(list_changes(changes, end)))
+def find_departure_time(changes: Sequence[ArmAssignment], fraction: float, end: float) -> float:
+    """Return the time from which the share differs from `fraction` until `end`, or infinity."""
+    last_changes = takewhile(lambda change: change.fraction != fraction, reversed(list_changes(changes, end)))
     return min((change.unix_time for change in last_changes), default=math.inf)
 
 

@@ -36,7 +36,7 @@ def remove_unmatched_meters(readings: MeterReadings, experiment: Experiment) -> 
     if experiment.reference:
         reference = replace(experiment.reference, start=experiment.start, end=experiment.end)
         experiment = replace(experiment, reference=remove_unmatched_meters(readings, reference))
-    is_remaining = experiment.stop_times > experiment.start
+    is_remaining = experiment.departure_times > experiment.start
     if is_remaining.all() or not is_remaining.any():
         return experiment
     sizes = _compute_sizes(readings, experiment.baseline_end)[experiment.meter_indexes]
