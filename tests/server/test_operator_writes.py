@@ -14,6 +14,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.archiver.derived_tables import find_any_mismatch
+from fleetgrad.storage.archive import Archive
 from tests.server import operator_harness
 from tests.server.operator_harness import ArchiveCluster
 
@@ -149,3 +150,46 @@ def test_state_that_release_0_6_stored_without_exclusion_labels_is_no_damage(clu
         store = cluster.archive.entries
         store.state = replace(store.state, rollout=replace(rollout, label_shares=shares))
         assert find_any_mismatch(cluster.archive) == expected_table
+
+
+@pytest.mark.parametrize("trigger", ["second_restore", "upgrade"])
+def test_part_of_an_exclusion_ends_with_it(cluster, tmp_path, trigger):
+    def set_share(fraction, *labels):
+        cluster.run_command("rollout", "set", str(fraction), *(f"--label={label}" for label in labels))
+
+    (path := tmp_path / "devices.csv").write_text(
+        f"name,public_key,type,site,size\nhospital,{'ab' * 32},hospital,north,large"
+    )
+    cluster.run_command("agents", "enrol", path)
+    set_share(0, "type=hospital")
+    set_share(1, "type=hospital", "site=north")
+    set_share(0, "site=north")
+    set_share(1, "site=north", "size=large")
+    if trigger == "upgrade":
+        store, rollout = cluster.archive.entries, cluster.archive.state.rollout
+        old_shares = tuple(LabelShare(share.labels, share.fraction) for share in rollout.label_shares)
+        store.state = replace(store.state, rollout=replace(rollout, label_shares=old_shares))
+        with cluster.archive.connection:
+            store.save_state()
+        cluster.archive = Archive(cluster.create_backup() / "archive.sqlite")
+    else:
+        cluster.restore_backup(backup_directory := cluster.create_backup())
+    set_share(1, "site=north")
+    set_share(1, "type=hospital")
+    if trigger == "second_restore":
+        cluster.restore_backup(backup_directory)
+    set_share(1)
+    assert cluster.archive.state.rollout.label_shares == ()
+
+
+@pytest.mark.parametrize("is_revocation", [False, True])
+def test_overdue_round_regains_priority_over_quarantines_and_revocations(monkeypatch, is_revocation):
+    service, write_id = AdminService.__new__(AdminService), api.WriteId(bytes(16), 1)
+    service._follower = SimpleNamespace(
+        state=SimpleNamespace(round_index=0), clock=SimpleNamespace(close_time=0)
+    )
+    clock, fields = itertools.count(6), {"write_id": write_id, "names": ["a"], "reason": ""}
+    monkeypatch.setattr("fleetgrad.server.admin.service.time", SimpleNamespace(monotonic=clock.__next__))
+    request = api.RevokeDevices(**fields) if is_revocation else api.SetQuarantine(**fields, is_release=False)
+    asyncio.run(service._wait_for_due_round(request))
+    assert next(clock) == 10

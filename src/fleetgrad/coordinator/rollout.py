@@ -46,19 +46,19 @@ def _count_positive_shares(shares: Iterable[LabelShare]) -> int:
     return sum(share.fraction > 0 for share in shares)
 
 
-def _get_exclusion_labels(share: LabelShare) -> dict[str, str]:
+def get_exclusion_labels(share: LabelShare) -> dict[str, str]:
     """Return the labels that a command must have to end `share`, whose fraction is 0."""
     return share.exclusion_labels or share.labels
 
 
 def _is_named(share: LabelShare, labels: dict[str, str]) -> bool:
-    return not share.fraction and _get_exclusion_labels(share).items() <= labels.items()
+    return not share.fraction and get_exclusion_labels(share).items() <= labels.items()
 
 
 def _intersect_shares(shares: Iterable[LabelShare], labels: dict[str, str]) -> list[LabelShare]:
     """Return `shares`, each limited to the devices that also have `labels`, if such devices can exist."""
     return [
-        LabelShare(s.labels | labels, s.fraction, None if s.fraction else _get_exclusion_labels(s))
+        LabelShare(s.labels | labels, s.fraction, None if s.fraction else get_exclusion_labels(s))
         for s in shares
         if s.labels | labels == labels | s.labels
     ]
@@ -86,7 +86,7 @@ def _is_replaced(share: LabelShare, earlier: LabelShare) -> bool:
         return False
     if earlier.fraction:
         return bool(share.fraction or share.exclusion_labels) or earlier.labels == share.labels
-    return _get_exclusion_labels(earlier) == _get_exclusion_labels(share)
+    return get_exclusion_labels(earlier) == get_exclusion_labels(share)
 
 
 def _is_shadowed(shares: Sequence[LabelShare], index: int) -> bool:
@@ -116,6 +116,14 @@ def list_current_shares(rollout: Rollout | None) -> list[LabelShare]:
         for i, s in enumerate(shares)
         if not ((s.fraction or s.exclusion_labels) and _is_shadowed(shares, i))
     ]
+
+
+def may_lack_exclusion_labels(rollout: Rollout) -> bool:
+    """Return whether no share has `exclusion_labels`, although one could be a part of another exclusion."""
+    shares = [share for share in rollout.label_shares if not share.fraction]
+    return not any(share.exclusion_labels for share in shares) and any(
+        other.labels.items() < s.labels.items() for s in shares if len(s.labels) > 1 for other in shares
+    )
 
 
 def format_labels(labels: Mapping[str, str]) -> str:

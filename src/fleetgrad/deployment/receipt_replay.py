@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fleetgrad.config.replica import ClusterLayout, load_administrator_config
 from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
-from fleetgrad.coordinator.rollout import change_rollout, create_rollout
+from fleetgrad.coordinator.rollout import change_rollout, create_rollout, get_exclusion_labels
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.backup import BackupSource
 from fleetgrad.deployment.missed_receipts import find_missed_changes
@@ -184,7 +184,7 @@ class _Replayer:
 
     def _set_rollout(self, rollout: Rollout, unix_time: float) -> None:
         append_body(self._archive, replace(rollout, key=self._rollout_key), unix_time)
-        seen_labels = [share.labels for share in rollout.label_shares]
+        seen_labels = [s.labels if s.fraction else get_exclusion_labels(s) for s in rollout.label_shares]
         self._unseen_exclusions = [labels for labels in self._unseen_exclusions if labels not in seen_labels]
 
     def apply_receipt(self, receipt: Receipt, unix_time: float) -> list[str]:
@@ -220,7 +220,9 @@ class _Replayer:
 
     def start_epoch(self) -> None:
         shares = rollout.label_shares if (rollout := self._archive.state.rollout) else ()
-        self._unseen_exclusions += [share.labels for share in shares if not share.fraction]
+        for labels in (get_exclusion_labels(share) for share in shares if not share.fraction):
+            if labels not in self._unseen_exclusions:
+                self._unseen_exclusions.append(labels)
         for description, values in self._replaced_values.items():
             self._outdated_values[description] |= values - {True}  # a new quarantine always applies
 

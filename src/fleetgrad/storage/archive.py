@@ -7,6 +7,8 @@ A read returns what the log holds or raises `DamagedArchiveError`, even if a row
 from collections.abc import Collection, Generator, Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fleetgrad.coordinator.committed import AgentRecord
 from fleetgrad.coordinator.entries import (
     GENESIS_PARENT_HASH,
@@ -15,11 +17,13 @@ from fleetgrad.coordinator.entries import (
     Entry,
     Revocation,
     Rollback,
+    Rollout,
     Round,
     decode_entry,
     hash_entry,
 )
 from fleetgrad.coordinator.manifest import Decision
+from fleetgrad.coordinator.rollout import may_lack_exclusion_labels
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.errors import FleetgradError
 from fleetgrad.policy.coefficients import Coefficients
@@ -46,6 +50,14 @@ class Archive:
         self._quarantine = QuarantineStore(self.entries)
         self._policy_store: PolicyStore | None = None
         self.refresh_state()
+        self._recover_exclusion_labels()
+
+    def _recover_exclusion_labels(self) -> None:
+        """Release 0.6.0 omits them from the state that it stores, but keeps the entry unchanged."""
+        state = self.entries.state
+        if state and state.rollout and may_lack_exclusion_labels(state.rollout):
+            rollouts = (e.body for e in self.iterate_admin_entries() if isinstance(e.body, Rollout))
+            self.entries.state = replace(state, rollout=next(rollouts, state.rollout))
 
     def close(self) -> None:
         self.connection.close()

@@ -132,9 +132,13 @@ class AdminService:
         )
 
     async def _wait_for_due_round(self, request: api.WriteRequest) -> None:
-        """The priority recurs, so that a stream of writes cannot starve a late round. A stop waits once."""
+        """The priority recurs, so that a stream of writes cannot starve a late round.
+
+        A pause or a share of 0 waits only once. Quarantines and revocations can come one for each device.
+        """
         round_index = self._follower.state.round_index
-        period_seconds = math.inf if is_stop(request) else 2 * ROUND_PRIORITY_SECONDS
+        waits_once = is_stop(request) and isinstance(request, api.SetPause | api.SetRollout)
+        period_seconds = math.inf if waits_once else 2 * ROUND_PRIORITY_SECONDS
         while self._follower.state.round_index == round_index:
             overdue_seconds = time.monotonic() - self._follower.clock.close_time
             if overdue_seconds < 0 or overdue_seconds % period_seconds >= ROUND_PRIORITY_SECONDS:
