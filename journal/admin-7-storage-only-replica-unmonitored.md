@@ -11,5 +11,5 @@ which requests that port, still exits with 1.
 
 **Test.** tests/cluster/test_supervision.py::test_serving_replica_exports_the_state_of_a_storage_only_replica, and a case in deploy/alerts/tests.yml.
 
-**Cost.** A scrape waits up to 0.5 s for a silent peer. A serving replica that is down raises two alerts. The disk alerts still omit a storage-only
-replica, whose full disk shows only when it stops voting.
+**Cost.** A scrape waits up to 0.5 s for a silent peer. A serving replica that is down raises two alerts. The disk alerts followed in
+[admin-13](admin-13-storage-only-disk-alerts.md).

@@ -228,19 +228,24 @@ groups:
           runbook: docs/runbook.md#fleetgradevaluationmissing
 
       - alert: FleetgradDiskSlow
-        expr: fleetgrad_disk_sync_seconds > 0.05
+        expr: >-
+          fleetgrad_disk_sync_seconds > 0.05
+          or max by (job, replica) (fleetgrad_storage_disk_sync_seconds) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} takes over 50 ms to sync a write."
+          summary: "The disk of {{ or $labels.instance $labels.replica }} takes over 50 ms to sync a write."
           runbook: docs/runbook.md#fleetgraddiskslow
 
       - alert: FleetgradDiskFilling
-        expr: fleetgrad_disk_free_bytes < 5e9 or predict_linear(fleetgrad_disk_free_bytes[6h], 7 * 86400) < 0
+        expr: >-
+          fleetgrad_disk_free_bytes < 5e9 or predict_linear(fleetgrad_disk_free_bytes[6h], 7 * 86400) < 0
+          or min by (job, replica) (fleetgrad_storage_disk_free_bytes) < 5e9
+          or max by (job, replica) (predict_linear(fleetgrad_storage_disk_free_bytes[6h], 7 * 86400)) < 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has under 5 GB free, or will be full within a week."
+          summary: "{{ or $labels.instance $labels.replica }} has under 5 GB free, or will be full within a week."
           runbook: docs/runbook.md#fleetgraddiskfilling
 
       - alert: FleetgradBackupMissing

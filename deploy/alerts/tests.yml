@@ -58,6 +58,24 @@ tests:
         eval_time: 26m
         exp_samples: [{labels: '{replica="c"}', value: 1}]
 
+  - name: the disks of storage-only replicas are healthy, slow, filling and nearly full
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_storage_disk_sync_seconds{job="fleetgrad", instance="a", replica="c"}', values: 0.01x60}
+      - {series: 'fleetgrad_storage_disk_free_bytes{job="fleetgrad", instance="a", replica="c"}', values: 50000000000x60}
+      - {series: 'fleetgrad_storage_disk_sync_seconds{job="fleetgrad", instance="a", replica="d"}', values: 0.4x60}
+      - {series: 'fleetgrad_storage_disk_sync_seconds{job="fleetgrad", instance="b", replica="d"}', values: 0.4x60}
+      - series: 'fleetgrad_storage_disk_free_bytes{job="fleetgrad", instance="a", replica="e"}'
+        values: 50000000000-10000000x60
+      - {series: 'fleetgrad_storage_disk_free_bytes{job="fleetgrad", instance="a", replica="f"}', values: 1000000000x60}
+    promql_expr_test:
+      - expr: count by (alertname, replica) (ALERTS{alertname=~"FleetgradDisk.*", alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="FleetgradDiskSlow", replica="d"}', value: 1}
+          - {labels: '{alertname="FleetgradDiskFilling", replica="e"}', value: 1}
+          - {labels: '{alertname="FleetgradDiskFilling", replica="f"}', value: 1}
+
   - name: one fault per job
     interval: 1m
     input_series:

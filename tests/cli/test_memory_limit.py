@@ -28,3 +28,12 @@ def test_command_ends_under_every_memory_limit(arguments, monkeypatch):
         limits = ["prlimit", f"--as={megabytes << 20}", "--cpu=20", "--core=0"]
         exit_code = subprocess.run([*limits, sys.executable, *arguments], capture_output=True).returncode
         assert exit_code != -signal.SIGKILL, f"it reached the limit of CPU time with {megabytes=}"
+
+
+def test_rollout_stop_loads_no_scipy_blas_under_a_memory_limit():
+    command = [sys.executable, "-X", "importtime", "-m", "fleetgrad", "rollout", "set", "--help"]
+    result = subprocess.run(
+        ["prlimit", f"--as={8 << 30}", *command], capture_output=True, text=True, check=True
+    )
+    assert "numpy" in result.stderr
+    assert "scipy.linalg" not in result.stderr

@@ -111,6 +111,8 @@ def test_serving_replica_exports_the_state_of_a_storage_only_replica(tmp_path):
         replica = AdminClient(cluster.layout.directory).replicas[0]
         series = 'fleetgrad_storage_ready{replica="replica-2"}'
         wait_until(lambda: f"{series} 1.0" in fetch_public_page(replica, "/metrics")[1])
+        disk_series = [series.replace("ready", name) for name in ("disk_free_bytes", "disk_sync_seconds")]
+        wait_until(lambda: all(name in fetch_public_page(replica, "/metrics")[1] for name in disk_series))
         cluster.kill_replicas("replica-2")
         wait_until(lambda: f"{series} 0.0" in fetch_public_page(replica, "/metrics")[1])
 

@@ -1,8 +1,12 @@
 import asyncio
+import time
+from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
+import msgspec
 import numpy as np
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import DeviceRecord
@@ -61,3 +65,18 @@ def test_reports_of_a_restarted_worker_come_from_a_peer_and_become_no_newer(repo
     asyncio.run(copy.collect_reports())
     assert list_activities(copy) == list_activities(reports)
     assert copy.list_faults()[2].unix_time < reports.list_faults()[2].unix_time + 0.04
+
+
+def test_peer_whose_clock_was_set_back_replaces_no_newer_report(reports, tmp_path, monkeypatch):
+    async def fetch_bytes(url):
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                f"{DeviceReports.__module__}.time", SimpleNamespace(time=lambda: time.time() - 7000)
+            )
+            response = await reports.serve_records(make_mocked_request("GET", url))
+        return msgspec.msgpack.decode(response.body)
+
+    copy = DeviceReports(tmp_path / "other", [], fetch_bytes, ["/peer"])
+    copy.add_records(np.array([(2, 600, 0x600, REFUSING, 0)], REPORT_RECORD).tobytes(), time.time())
+    asyncio.run(copy.collect_reports())
+    assert list_activities(copy)[1:3] == [("refusing", True), ("off", False)]

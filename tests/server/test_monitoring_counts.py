@@ -5,7 +5,14 @@ import time
 import pytest
 
 from fleetgrad.coordinator.entries import Revocation, Rollout
-from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceReport, Fetch, OutcomeCode
+from fleetgrad.protocol.messages import (
+    LEASE_SECONDS,
+    DeviceActivity,
+    DeviceReport,
+    Fetch,
+    OutcomeCode,
+    RefusalReason,
+)
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.admin.monitoring.metrics import OUTCOMES
 from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
@@ -113,3 +120,19 @@ def test_restarted_process_does_not_count_earlier_rounds_again():
     coordinator.commit_versions(1)
     snapshot = statistics.update_snapshot(coordinator.archive)
     assert (len(snapshot.rounds), snapshot.outcome_totals) == (3, snapshot.rounds[-1].outcome_counts)
+
+
+@pytest.mark.parametrize("reason", [RefusalReason.ADDRESS_UNVALIDATED, RefusalReason.CATCHING_UP])
+def test_refused_fetch_delivers_neither_a_stop_nor_a_rollback(tmp_path, reason):
+    fleet = ReportingFleet(tmp_path, DeviceActivity.OFF, age_seconds=600)
+    coordinator, fields = fleet.coordinator, {"report": DeviceReport(DeviceActivity.OFF, (0, 6, 0))}
+    coordinator.commit_versions(40)
+    fleet.set_rollout(0.0)
+    client, other_client = coordinator.clients
+    other_client.request(1, fetch=Fetch(0), **fields)
+    version = 41 * (reason == RefusalReason.CATCHING_UP)
+    datagram = client.seal(client.encode(fetch=Fetch(0), highest_version_seen=version, **fields))
+    assert client.open(coordinator.exchange(datagram, 1))[0].reason == reason
+    fleet.collect_reports(1)
+    summary = fleet.summarize_devices(rollback_time=time.time() - 300)
+    assert summary.unstopped_count == summary.rolled_back_count == 1

@@ -15,11 +15,12 @@ from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.writes import plan_write
+from fleetgrad.server.admin.monitoring.device_reports import ReportedFault
 from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
 from fleetgrad.server.admin.queries.device_queries import list_outcomes, query_devices
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
-from fleetgrad.server.admin.queries.suspects import ReportedFault, list_suspects
+from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.storage.archive import Archive
 from tests.coordinator.harness import OUTLIER_VALUE, SPEC, Coordinator, ThresholdLearner
 

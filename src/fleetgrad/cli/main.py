@@ -29,7 +29,7 @@ COMMAND_SUMMARIES = {
     "backup": "Create and restore backups.",
     "bench": "Run a benchmark.",
 }
-_BLAS_COMMANDS = {"demo", "fleet", "simulate", "policy", "rollout", "bench"}
+_BLAS_COMMANDS = {"demo", "fleet", "simulate", "policy", "rollout report", "bench"}
 
 
 def _print_release(is_requested: bool) -> None:
@@ -61,7 +61,7 @@ def _create_help_application() -> typer.Typer:
 def _run_command(command: str) -> None:
     message = f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input"
     try:
-        if command in _BLAS_COMMANDS:
+        if _BLAS_COMMANDS & {command, " ".join(sys.argv[1:3])}:
             preload_blas()
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
         application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")

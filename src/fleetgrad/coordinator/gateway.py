@@ -206,17 +206,14 @@ class Gateway:
             return
         exchange.session = session
         request, state = exchange.request, self._committed.state
-        if request.fetch is not None:
-            session.record_fetch(request, now)
         submission = request.submission
         if max(request.highest_version_seen, submission.base_version if submission else 0) > state.version:
             self._responder.refuse_exchange(exchange, RefusalReason.CATCHING_UP)
             return
-        if session.is_revoked:
-            session.record_revocation(now)
         # A refusal has no flags, and a revoked device must also stop using a policy that was rolled back.
         is_rolled_back = request.highest_version_seen < self._rollback_version
         if session.is_revoked and submission is None and not request.queries and not is_rolled_back:
+            self._record_answer(exchange, False, now)
             self._responder.refuse_exchange(exchange, RefusalReason.REVOKED)
             return
         outcomes = [self._find_outcome(session, query.sequence, query.digest) for query in request.queries]
@@ -242,7 +239,16 @@ class Gateway:
             with closing(self._committed.iterate_sequences(session.agent_index)) as decided_sequences:
                 used_sequences = heapq.merge(held_sequences, decided_sequences, reverse=True)
                 reply.highest_sequence = find_recovery_sequence(used_sequences)
-        self._send_reply(exchange, reply)
+        self._send_reply(exchange, reply, now)
+
+    def _record_answer(self, exchange: Exchange, may_act: bool, now: float) -> None:
+        """A report implies that the device was sent its permission, so a refused fetch must leave none."""
+        session = exchange.session
+        if exchange.request.fetch is not None:
+            session.record_fetch(exchange.request, now)
+            session.is_permitted = may_act
+        if session.is_revoked:
+            session.record_revocation(now)
 
     def _find_newer_settings(self, request: Request) -> DeviceSettings | None:
         settings = self._committed.state.device_settings
@@ -260,8 +266,6 @@ class Gateway:
             msgspec.json.decode(session.labels_json) if state.rollout and state.rollout.label_shares else {}
         )
         reply.may_act = not session.is_revoked and may_device_act(state.rollout, session.agent_id, labels)
-        if request.fetch is not None:
-            session.is_permitted = reply.may_act
         reply.accepts_status = state.job_index > 0  # the log holds the job only after every upgrade
         # A device's first fetch has no status section, but its first gradient needs the settings too.
         takes_settings = request.settings_digest is not None or (request.report and reply.accepts_status)
@@ -279,7 +283,7 @@ class Gateway:
             exchange, self._updates.list_parts(fetch)[0].data
         )
 
-    def _send_reply(self, exchange: Exchange, reply: Reply) -> None:
+    def _send_reply(self, exchange: Exchange, reply: Reply, now: float) -> None:
         fetch = exchange.request.fetch
         plaintexts = []
         if (
@@ -296,6 +300,7 @@ class Gateway:
         if not may_send(exchange, plaintexts[0]):
             self._responder.refuse_exchange(exchange, RefusalReason.ADDRESS_UNVALIDATED)
             return
+        self._record_answer(exchange, reply.may_act, now)
         exchange.session.charge_tokens(len(plaintexts) - 1)
         self._responder.send_replies(exchange, plaintexts, "served")
 

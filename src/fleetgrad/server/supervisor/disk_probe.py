@@ -1,8 +1,9 @@
-"""Measuring how long the replica's disk takes to sync a write. Every fetch and commit waits for that."""
+"""Measuring the disk's free space, and its time to sync a write, for which every fetch and commit waits."""
 
 import asyncio
 import contextlib
 import os
+import shutil
 import statistics
 import time
 from collections import deque
@@ -27,6 +28,7 @@ class DiskProbe:
         self._path = data_directory / "disk-probe"
         self._samples: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._write_start_time: float | None = None
+        self.free_bytes: int | None = None
 
     @property
     def sync_seconds(self) -> float | None:
@@ -43,6 +45,7 @@ class DiskProbe:
             await asyncio.sleep(_INTERVAL_SECONDS)
 
     def _measure_write(self) -> float:
+        self.free_bytes = shutil.disk_usage(self._path.parent).free
         self._write_start_time = start_time = time.monotonic()
         try:
             # Overwriting in place resembles etcd, whose log is preallocated.

@@ -84,6 +84,12 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     is_disconnected_non_voter: bool = False
     peer_response_seconds: dict[str, float] = {}
     """The duration of the last request for each peer's report, if it succeeded."""
+    disk_free_bytes: int | None = None
+    """None before release 0.7.0."""
+
+    @property
+    def is_storage_only(self) -> bool:
+        return "admin" not in self.processes
 
     @property
     def process_problem(self) -> str:

@@ -92,6 +92,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                 member.report,
                 processes=process_reports,
                 disk_sync_seconds=disk_probe.sync_seconds,
+                disk_free_bytes=disk_probe.free_bytes,
                 release=__version__,
             )
             return create_document_response(replace(report, job_problem=read_job_problem(config)))

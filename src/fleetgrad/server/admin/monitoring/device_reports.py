@@ -12,6 +12,7 @@ import time
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,7 +22,6 @@ from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
 from fleetgrad.server.admin.queries.log_queries import format_time
-from fleetgrad.server.admin.queries.suspects import ReportedFault
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.files import get_staging_path
 from fleetgrad.server.gateway.peer_api import PERMISSION_FLAG, REPORT_RECORD, REPORTS_PATH
@@ -36,6 +36,11 @@ _FIRST_ROLLOUT_RELEASE, _FIRST_LEASE_RELEASE = 0x000500, 0x000600
 Rows = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 
 logger = logging.getLogger(__name__)
+
+
+class ReportedFault(NamedTuple):
+    reason: str
+    unix_time: float
 
 
 def format_release(release: int) -> str | None:
@@ -82,7 +87,7 @@ class DeviceReports:
         """A worker that does not answer is asked for the same period again."""
         start_time = time.monotonic()
         max_age_seconds = start_time - self._collection_times[url] + 2 * COLLECTION_TIMEOUT_SECONDS
-        query = f"max_age_seconds={max_age_seconds:.3f}&includes_permission=1"
+        query = f"max_age_seconds={max_age_seconds:.3f}&includes_permission=1&unix_time={time.time()}"
         data = await self._fetch_bytes(f"{url}{REPORTS_PATH}?{query}")
         if data is not None:
             self._collection_times[url] = start_time
@@ -91,18 +96,22 @@ class DeviceReports:
             delay_seconds = time.monotonic() - start_time if url in self._peer_urls else 0.0
             self.add_records(data, unix_time, delay_seconds)
 
-    def encode_records(self, max_age_seconds: float) -> bytes:
-        ages = time.time() - self._rows["unix_time"]
+    def encode_records(self, max_age_seconds: float, peer_unix_time: float = 0.0) -> bytes:
+        """Ages are by the later of both clocks, since one that was set back makes old reports appear new."""
+        unix_time = time.time()
+        ages = unix_time - self._rows["unix_time"]
         is_selected = (self._rows["unix_time"] > 0) & (ages >= 0) & (ages < max_age_seconds)
         indexes = 1 + np.flatnonzero(is_selected[1:])
         records = np.zeros(len(indexes), REPORT_RECORD)
-        records["agent_index"], records["age_seconds"] = indexes, ages[indexes]
+        records["agent_index"] = indexes
+        records["age_seconds"] = ages[indexes] + max(peer_unix_time - unix_time, 0.0)
         for name in ("release", "activity", "fault"):
             records[name] = self._rows[name][indexes]
         return records.tobytes()
 
     async def serve_records(self, request: web.Request) -> web.Response:
-        return create_document_response(self.encode_records(float(request.query["max_age_seconds"])))
+        max_age_seconds, unix_time = (float(request.query[key]) for key in ("max_age_seconds", "unix_time"))
+        return create_document_response(self.encode_records(max_age_seconds, unix_time))
 
     async def collect_reports(self) -> None:
         await asyncio.gather(*map(self._collect_from_worker, self._collection_times))

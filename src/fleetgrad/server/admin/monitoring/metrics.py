@@ -105,6 +105,16 @@ class ReplicaMetrics(Collector):
         )
         yield _create_gauge("disk_free_bytes", "Free space in the data directory.", self.disk_free_bytes)
         yield _create_gauge("disk_sync_seconds", "Median time to sync a write.", self.disk_sync_seconds)
+        reports = {name: r for name, r in self.replica_reports.items() if r and r.is_storage_only}
+        for field in ("disk_free_bytes", "disk_sync_seconds"):
+            values = {name: getattr(report, field) for name, report in reports.items()}
+            yield _create_family(
+                GaugeMetricFamily,
+                f"storage_{field}",
+                f"fleetgrad_{field} of the named storage-only replica.",
+                ["replica"],
+                [([name], value) for name, value in values.items() if value is not None],
+            )
 
     def _collect_gateway(self) -> Iterator[Metric]:
         workers = {str(index): worker for index, worker in enumerate(self.workers) if worker}

@@ -84,7 +84,7 @@ class StatusCollector:
         archive = report.archive if report else None
         state, detail = summarize_workers(workers), ""
         if report:
-            if "admin" not in report.processes:
+            if report.is_storage_only:
                 state = documents.STORAGE_ONLY_STATE
             if (report.job_problem or report.process_problem) and state == "serving":
                 state = "degraded"

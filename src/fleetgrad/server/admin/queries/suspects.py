@@ -3,7 +3,6 @@
 import math
 from collections.abc import Mapping, Sequence
 from itertools import islice
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,6 +14,7 @@ from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, STATISTIC_NAMES
 from fleetgrad.protocol.messages import DeviceFault, OutcomeCode
 from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.monitoring.device_reports import ReportedFault
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.storage.archive import Archive
@@ -52,11 +52,6 @@ _DESCRIPTIONS = {
     "simulator_overlap": ("gradients resemble none of the simulator's", "gradients resemble the simulator's"),
 }
 """For a statistic below and above the fleet's."""
-
-
-class ReportedFault(NamedTuple):
-    reason: str
-    unix_time: float
 
 
 def _read_records(body: Round) -> _Records:
