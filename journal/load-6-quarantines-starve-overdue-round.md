@@ -4,7 +4,7 @@ Found by a model tester. After a partition of 15 s, with 11 single-device quaran
 
 **Cause.** The fix of core-7 exempted every stop from the round's recurring priority, and each write discards a computed step.
 
-**Fix.** Only pauses and shares of 0 are exempt. In one run of the script, with 577 quarantines, no round was over 13 s late.
+**Fix.** Only pauses and shares of 0 are exempt. In one run of the script, the round was 7.9 s late with 577 quarantines, and 12.8 s late without.
 
 **Test.** tests/server/test_operator_writes.py::test_overdue_round_regains_priority_over_quarantines_and_revocations
 
