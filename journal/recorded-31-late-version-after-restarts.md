@@ -22,3 +22,4 @@ The second had too few for the surplus, which unused slots now raise. So that fi
 **Fix.** None. Committing fewer rows would break the adversary bound, and [a third copy of each submission](late-versions.md) costs a tenth more traffic. Neither was tried.
 
 **Test.** `tests/known_issues/test_availability.py` runs this command with `--runxfail`. It takes half an hour, so CI omits it. The run above fails its assertion.
+CI runs an expected failure for the apparent cause, in `tests/known_issues/test_paused_rounds.py`: on a 40 s link, no copy of a lost submission arrives between the restart and the next round.

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from fleetgrad.agent.submitter import select_blocks
+from fleetgrad.coordinator.entries import OperatorPause
 from fleetgrad.protocol.messages import OutcomeCode, RefusalReason, get_active_block
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 
@@ -46,6 +47,19 @@ def test_rotation_shorter_than_the_lag_limit_costs_no_slot(delay_seconds):
     controller = Controller(world, delay_seconds=delay_seconds)
     world.run_for(4 * HOUR)
     outcome_counts = controller.count_outcomes()
+    assert outcome_counts[OutcomeCode.APPLIED] >= max(35, 0.95 * outcome_counts.total())
+
+
+def test_slow_link_has_the_active_block_while_three_of_eight_rounds_pause():
+    world = World(SMALL_SPEC)
+    controller = Controller(world, delay_seconds=600)
+    for cycle_index in range(80):
+        if cycle_index == 20:
+            warm_up_counts = controller.count_outcomes()
+        for reason, round_count in [("maintenance", 3), ("", 5)]:
+            world.commit_entry(OperatorPause(reason))
+            world.run_for(30 * round_count)
+    outcome_counts = controller.count_outcomes() - warm_up_counts
     assert outcome_counts[OutcomeCode.APPLIED] >= max(35, 0.95 * outcome_counts.total())
 
 

@@ -106,6 +106,22 @@ def test_up_refuses_what_it_would_otherwise_ignore(layout, arguments, message):
         invoke_command(layout.directory, "up", *arguments)
 
 
+@pytest.mark.parametrize(
+    ("override", "message"),
+    [
+        ("fleet.online_count=150", "on that host"),
+        ("fleet.online_count=151", "another job, with coordinator.min_active_agents=150;"),
+        ("coordinator.min_window_rounds=2", "another job, with coordinator.min_window_rounds=3;"),
+    ],
+)
+def test_up_keeps_the_round_size_defaults_of_an_earlier_release(tmp_path, override, message):
+    directory, fleet_options = tmp_path / "cluster", ["--set", "fleet.online_count=150"]
+    released_defaults = ["--set", "coordinator={min_window_rounds=3, min_accepted_count=17}"]
+    invoke_command(directory, "init", "--hosts", "a.test,b.test,c.test", *fleet_options, *released_defaults)
+    with pytest.raises(InputError, match=message):
+        invoke_command(directory, "up", *fleet_options, "--set", override)
+
+
 def test_init_writes_the_election_timeout_of_every_replica(tmp_path):
     invoke_command(
         tmp_path / "cluster", "init", "--hosts", "a.test,b.test,c.test", "--election-timeout-ms", "800"

@@ -101,6 +101,13 @@ def test_adversaries_that_choose_their_rounds_cannot_stop_training(fleet, hostil
         assert sum(fleet.run_round(100) for _ in range(WINDOW_ROUNDS)) >= WINDOW_ROUNDS / 2
 
 
+def test_filtered_rows_at_the_end_of_each_window_delay_few_versions(fleet):
+    fleet.hostile_value = OUTLIER_VALUE
+    hostile_counts = ([0] * (WINDOW_ROUNDS - 2) + [MAX_ACTIVE_HOSTILE_COUNT] * 2) * 12
+    assert sum(fleet.run_round(count) for count in hostile_counts) >= 0.8 * len(hostile_counts)
+    assert fleet.violation_count == 0
+
+
 def test_adversaries_cannot_fill_a_round_of_a_fleet_that_was_cut_off(fleet):
     fleet.honest_agents = HONEST_AGENTS[:400]
     for index in range(8 * WINDOW_ROUNDS):
@@ -140,6 +147,19 @@ def test_adversaries_cannot_replace_the_agents_that_do_not_return_from_an_outage
     fleet.honest_agents = HONEST_AGENTS
     assert fleet.run_steady_rounds(2 * WINDOW_ROUNDS - 1) >= 5
     assert fleet.run_steady_rounds(WINDOW_ROUNDS) == WINDOW_ROUNDS
+
+
+@pytest.mark.parametrize(("cut_off_rounds", "hostile_count"), [(1, 200), (2, 112), (3, 62)])
+def test_chosen_slots_stay_within_the_bound_in_a_cut_off_at_the_start_of_a_window(
+    fleet, cut_off_rounds, hostile_count
+):
+    fleet.honest_agents = HONEST_AGENTS[::5]
+    for _ in range(cut_off_rounds):
+        fleet.run_round(hostile_count)
+    fleet.honest_agents = HONEST_AGENTS
+    assert sum(fleet.run_round(0) for _ in range(WINDOW_ROUNDS - cut_off_rounds)) > 0
+    assert cut_off_rounds * hostile_count <= 0.2 * fleet.coordinator.state.active_count
+    assert fleet.violation_count == 0
 
 
 def test_hostile_rows_of_two_windows_stay_within_the_bound_after_a_cut_off(fleet):

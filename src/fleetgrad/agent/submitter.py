@@ -37,20 +37,27 @@ class GradientRequest:
 
 
 def select_blocks(
-    spec: PolicySpec, schedule: Schedule, base_version: int, lag: int, is_paused: bool, early_rounds: int = 0
+    spec: PolicySpec,
+    schedule: Schedule,
+    base_version: int,
+    lag: int,
+    is_paused: bool,
+    early_rounds: int = 0,
+    paused_rounds: int = 0,
 ) -> tuple[int, ...]:
     """Return the blocks, at most two, for a slot `lag` rounds after `base_version` was the head.
 
     Any of those rounds may pause, so the slot has a version from `base_version` to `base_version + lag`.
     Two blocks cover them all if `lag` is at most `rotation_versions`, and often a missed slot too.
-    Otherwise they cover a quarter of a rotation of pauses or, with `is_paused`, the earliest versions.
+    Otherwise they cover `paused_rounds` pauses, and at least a quarter of a rotation of them.
+    With `is_paused`, they cover the earliest versions.
     A submission that arrives `early_rounds` before its slot may get an earlier one.
     """
     rotation_versions = schedule.rotation_versions
     min_lag = (
         0
         if is_paused or lag <= rotation_versions
-        else lag - min(early_rounds + rotation_versions // 4, rotation_versions)
+        else lag - min(early_rounds + max(paused_rounds, rotation_versions // 4), rotation_versions)
     )
     max_lag = min(lag + 2 * schedule.window_rounds, schedule.max_version_lag, min_lag + rotation_versions)
     versions = (base_version + min_lag, base_version + max_lag)
@@ -71,6 +78,8 @@ class Submitter:
         self._first_sequence_after_skip = 0
         self._previous_head = (0, 0)
         """The version and the head round of the last gradient's policy."""
+        self._paused_fraction = 0.0
+        """Of recent rounds: a moving average with a time constant of `max_version_lag` rounds."""
         self._newest_sequence = 0
         self._repeat_time = self._repeat_end_time = self._hedge_time = math.inf
 
@@ -221,13 +230,25 @@ class Submitter:
             self._previous_head,
             (policy.version, head_round),
         )
-        is_paused = (
-            not policy.version or 2 * (policy.version - previous_version) < head_round - previous_round
-        )
+        version_count, round_count = policy.version - previous_version, head_round - previous_round
+        is_paused = not policy.version or 2 * version_count < round_count
+        if round_count > 0:
+            weight = 1 - math.exp(-round_count / max(schedule.max_version_lag, 1))
+            paused_fraction = min(max(1 - version_count / round_count, 0), 1)
+            self._paused_fraction += weight * (paused_fraction - self._paused_fraction)
+        paused_rounds = round(self._paused_fraction * schedule.max_version_lag)
         early_rounds = int(
             max(self._planner.estimate_send_time(slot_round) - now, 0) / self._planner.round_seconds
         )
-        block_indexes = select_blocks(self._sync.spec, schedule, policy.version, lag, is_paused, early_rounds)
+        block_indexes = select_blocks(
+            self._sync.spec,
+            schedule,
+            policy.version,
+            lag,
+            is_paused,
+            early_rounds,
+            paused_rounds,
+        )
         min_base_version = max(policy.version + lag - schedule.max_version_lag, 0)
         return GradientRequest(policy, block_indexes, slot_round, min_base_version)
 

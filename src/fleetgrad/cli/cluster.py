@@ -95,7 +95,7 @@ def start_cluster(
     """Start all replicas on this machine in the background, creating the cluster if needed."""
     import asyncio
 
-    from fleetgrad.config.scenario import load_scenario
+    from fleetgrad.config.scenario import find_inherited_settings, load_scenario
     from fleetgrad.deployment import launcher
     from fleetgrad.deployment.creation import check_existing_cluster, create_cluster
     from fleetgrad.learning.margin import check_job_margin
@@ -104,7 +104,9 @@ def start_cluster(
     layout = ClusterLayout(directory.absolute())
     job = load_scenario(scenario, overrides or ()).job
     if layout.administrator_config_path.exists():
-        check_existing_cluster(layout, job if scenario or overrides else None, replicas, gateway_workers)
+        inherited_settings = find_inherited_settings(scenario, overrides or ())
+        requested_job = job if scenario or overrides else None
+        check_existing_cluster(layout, requested_job, replicas, gateway_workers, inherited_settings)
     else:
         check_job_margin(job)
         create_cluster(directory, job, plan_addresses(None, replicas, None, gateway_workers))

@@ -151,13 +151,24 @@ def _choose_coordinator_defaults(scenario: Scenario) -> dict[str, int]:
     }
 
 
-def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
-    """Read a scenario and apply overrides such as `fleet.online_count=500`. No path means all defaults."""
+def _read_scenario_table(path: Path | None, overrides: Sequence[str]) -> dict[str, Any]:
     table = {} if path is None else read_toml(path)
     if path is not None and not table:
         raise InputError(f"{path} has no settings")
     for override in overrides:
         _apply_override(table, override)
+    return table
+
+
+def find_inherited_settings(path: Path | None, overrides: Sequence[str]) -> frozenset[str]:
+    """Return the omitted coordinator keys whose defaults depend on the release that created a cluster."""
+    coordinator_table = _read_scenario_table(path, overrides).get("coordinator", {})
+    return frozenset({"min_window_rounds", "min_accepted_count"}).difference(coordinator_table)
+
+
+def load_scenario(path: Path | None, overrides: Sequence[str] = ()) -> Scenario:
+    """Read a scenario and apply overrides such as `fleet.online_count=500`. No path means all defaults."""
+    table = _read_scenario_table(path, overrides)
     scenario = convert_table(table, Scenario, str(path or "scenario"))
     directory = Path.cwd() if path is None else path.resolve().parent
     policy = scenario.policy

@@ -40,7 +40,7 @@ def compute_surplus_bound(
 
     Slots are announced, so adversaries can choose to be active with the devices that have a slot in `span`.
     Honest agents supply at least `min_honest_rows`, and their share of the fleet that the adversaries imply.
-    That fleet includes those that left after a row earlier in the window, as `missing_count` rows show.
+    `missing_count` shows how much larger that fleet can be in the window's rounds before and after `span`.
     """
     fraction, slot_probability = config.max_adversary_fraction, span.slot_probability
     if fraction == 0:
@@ -48,11 +48,12 @@ def compute_surplus_bound(
     # Other adversaries can be active in each window.
     windows = [window for window in span.windows if window.last_round >= span.first_round]
     elapsed_fraction = max(span.first_round - windows[0].first_round, 0) / windows[0].round_count
-    departed_count = round(missing_count * elapsed_fraction / len(windows))
+    remaining_fraction = (windows[-1].last_round - span.last_round) / windows[-1].round_count
+    offline_count = round(missing_count * (elapsed_fraction + remaining_fraction) / len(windows))
 
     def is_implausible(adversary_count: int) -> bool:
         honest_count = int((1 - fraction) * (adversary_count / len(windows) / fraction))
-        honest_row_count = min(row_count - adversary_count + departed_count, honest_count)
+        honest_row_count = min(row_count - adversary_count + offline_count, honest_count)
         return bool(
             bdtr(honest_row_count, honest_count, slot_probability) <= config.bound_failure_probability
         )

@@ -4,7 +4,6 @@ import hashlib
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -61,7 +60,7 @@ class Selection:
     requires_new_rows: bool = False
     """True if half of the rows that a pause accumulated may be adversarial. Waiting cannot lower that."""
     refill_rows: Callable[[frozenset[int]], "Selection"] | None = field(default=None, compare=False)
-    """While the fleet is small: selects again, given the agents whose rows failed the filter."""
+    """Selects again, given the agents whose rows failed the filter."""
 
 
 class RoundResult(NamedTuple):
@@ -149,10 +148,21 @@ def _limit_unexpected_agents(
     """Leave out just enough rows of other agents to make `min_honest_rows` a majority, if possible."""
     other_rows = [row for row in selection.rows if row.agent_index not in expected.agent_indexes]
     expected_row_count, kept_count = len(selection.rows) - len(other_rows), 2 * min_honest_rows - 1
-    if not min_honest_rows <= expected_row_count <= kept_count:
+    if expected_row_count > kept_count:
         return selection
     selection = _exclude_rows(selection, _sample_rows(other_rows, len(selection.rows) - kept_count))
     return replace(selection, adversary_bound=kept_count - min_honest_rows)
+
+
+def _exclude_filtered_rows(
+    selection: Selection, unexpected_agents: frozenset[int], min_honest_rows: int, min_bound: int
+) -> Selection:
+    """Leave out the rows of `unexpected_agents`, which lowers the surplus but not `min_honest_rows`."""
+    kept = _exclude_rows(selection, [row for row in selection.rows if row.agent_index in unexpected_agents])
+    bound = max(len(kept.rows) - min_honest_rows, min_bound)
+    if bound >= selection.adversary_bound:
+        return selection
+    return replace(kept, adversary_bound=bound)
 
 
 def remove_replaced_keys(committed: CommittedState, candidates: list[Candidate]) -> list[Candidate]:
@@ -216,12 +226,23 @@ def select_candidates(
     selection = Selection(row_list, stale[:MAX_STALE_PER_ROUND], [], adversary_bound, participation)
     if state.slot_span.slot_probability == 1 and 0 < len(row_list) <= 2 * chosen_slot_bound:
         return replace(selection, requires_new_rows=True)
-    lacks_majority = 2 * min_honest_rows <= len(rows) <= min(2 * chosen_slot_bound, MAX_ROWS_PER_ROUND)
-    if lacks_majority and 2 * min_honest_rows > compute_min_row_count(state.config, random_slot_bound):
+    # Rows that are left out do not raise the population, just as if they had not arrived.
+    kept_population = min(population, max(forecast.population, round(2 * min_honest_rows / slot_probability)))
+    min_bound = compute_adversary_bound(state.config, kept_population, slot_probability)
+    has_enough_honest_rows = 2 * min_honest_rows > compute_min_row_count(state.config, min_bound)
+    has_expected_rows = len(expected.agent_indexes) - missing_count >= min_honest_rows
+    may_exclude_rows = has_enough_honest_rows and has_expected_rows and len(rows) <= MAX_ROWS_PER_ROUND
+    if may_exclude_rows and 2 * min_honest_rows <= len(rows) <= 2 * chosen_slot_bound:
         selection = _limit_unexpected_agents(selection, expected, min_honest_rows)
-    if population >= state.config.min_active_agents:
-        return selection
-    limit_rows = partial(_limit_remaining_agents, committed, forecast, selection, slot_probability)
+
+    def limit_rows(filtered_agents: frozenset[int]) -> Selection:
+        limited = selection
+        if may_exclude_rows and (unexpected_agents := filtered_agents - expected.agent_indexes):
+            limited = _exclude_filtered_rows(limited, unexpected_agents, min_honest_rows, min_bound)
+        if population >= state.config.min_active_agents:
+            return limited
+        return _limit_remaining_agents(committed, forecast, limited, slot_probability, filtered_agents)
+
     return replace(limit_rows(frozenset()), refill_rows=limit_rows)
 
 

@@ -107,9 +107,16 @@ def create_cluster(
 
 
 def check_existing_cluster(
-    layout: ClusterLayout, job: JobConfig | None, replica_count: int | None, gateway_worker_count: int | None
+    layout: ClusterLayout,
+    job: JobConfig | None,
+    replica_count: int | None,
+    gateway_worker_count: int | None,
+    inherited_settings: frozenset[str] = frozenset(),
 ) -> None:
-    """Refuse creation options that the existing cluster would silently ignore. None means not given."""
+    """Refuse creation options that the existing cluster would silently ignore. None means not given.
+
+    The coordinator keys in `inherited_settings` keep the cluster's values.
+    """
     addresses = load_administrator_config(layout.administrator_config_path).replicas
     for name, value, existing_value in (
         ("replicas", replica_count, len(addresses)),
@@ -124,7 +131,8 @@ def check_existing_cluster(
     changes = [
         f"coordinator.{key}={value!r}"
         for key, value in msgspec.structs.asdict(current.config.coordinator).items()
-        if all(getattr(job.coordinator, key) != getattr(config, key) for config in coordinator_configs)
+        if key not in inherited_settings
+        and all(getattr(job.coordinator, key) != getattr(config, key) for config in coordinator_configs)
     ] + list_job_changes(Job(current.config, None), Job(job, None))
     if not changes and current.inputs is not None:
         changes = list_job_changes(current, Job(job, capture_job_update(job, current, spec).inputs))

@@ -1,0 +1,38 @@
+import pytest
+
+from experiments.fleet_cycles import CASES, SMALL_TASK
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.simulation.runner import simulate_scenario
+from tests.agent.harness import SMALL_SPEC, Controller, World
+from tests.agent.test_outage import list_submission_times, run_until_before_slot
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-4: a carrier's outage pauses rounds")
+def test_carrier_outage_pauses_at_most_one_round():
+    outage = "fleet.network_outages=[{start_hours=0.5, fraction=0.4}]"
+    scenario = load_scenario(None, [*SMALL_TASK, *CASES["honest_carrier_outage"], outage, "hours=0.7"])
+    progress = []
+    simulate_scenario(scenario, 1, progress.append)
+    assert sum(bool(point.pause_reason) for point in progress[60:]) <= 1
+
+
+LATE_REPEAT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-31: slow links repeat a lost submission too late"
+)
+
+
+@pytest.mark.parametrize("delay_seconds", [2, pytest.param(40, marks=LATE_REPEAT)])
+def test_overdue_round_gets_a_lost_submission_after_a_restart_11_seconds_before_the_next_round(delay_seconds):
+    world = World(SMALL_SPEC, min_window_rounds=24)
+    controller = Controller(world, delay_seconds=delay_seconds, jitter=0)
+    run_until_before_slot(world, controller, 41)
+    world.dead_replicas = {0, 1, 2}
+    world.run_for(60)
+    for index in world.dead_replicas:
+        world.restart_gateway(index)
+    restart_time, world.dead_replicas = world.now, set()
+    world.run_for(11)
+    send_times = list_submission_times(controller, restart_time - delay_seconds)
+    assert any(send_time + delay_seconds <= world.now for send_time in send_times)
