@@ -10,4 +10,4 @@ The limit still cannot foresee honest agents that join later in the window and w
 
 **Test.** `test_chosen_slots_stay_within_the_bound_in_a_cut_off_at_the_start_of_a_window` in `tests/coordinator/test_hostile_participation.py`. One of its three cases fails without the fix.
 
-**Cost.** Seeded runs change. The script's cut-offs pause 4 and 5 rounds instead of 3.
+**Cost.** Seeded runs change. The script's cut-offs pause 4 and 5 rounds instead of 3. Carrier outages still pause 2 and 4 rounds.

@@ -8,6 +8,7 @@ After more pauses, its submission lacked the active block. Its slot was then unu
 With two blocks, which every submission covers, the fleet recovered.
 
 **Fix.** The agent keeps a moving average of the paused rounds, and chooses blocks that cover as many pauses. The same run commits 123 rounds and refuses 10%.
+Seed 1 commits 130 instead of 62, and 3,000 online 112 instead of 71. That is still below the 143 and 135 without unused slots in the bound.
 
 | Other option | Result |
 |---|---|

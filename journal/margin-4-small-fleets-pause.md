@@ -16,3 +16,5 @@ Rounds now [leave out some new agents' rows](learning-1-chosen-slots.md) instead
 
 **Cost.** Devices submit up to four times as often. [Earlier runs](carrier-outages.md) used 101 KB an hour with windows of 2 rounds, and 44 KB with 8.
 A stored job keeps its `min_window_rounds`, and so its pauses, until `fleetgrad training configure` lowers it.
+
+**Open.** A carrier's outage pauses [2 and 4 rounds](learning-1-chosen-slots.md), against a goal of 1. In the expected failure in `tests/known_issues/test_paused_rounds.py`, an earlier outage pauses 6.
