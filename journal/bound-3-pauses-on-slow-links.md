@@ -9,6 +9,7 @@ With two blocks, which every submission covers, the fleet recovered.
 
 **Fix.** The agent keeps a moving average of the paused rounds, and chooses blocks that cover as many pauses. The same run commits 123 rounds and refuses 10%.
 Seed 1 commits 130 instead of 62, and 3,000 online 112 instead of 71. That is still below the 143 and 135 without unused slots in the bound.
+Seed 2 commits 135 instead of 75. With 400 online, 226 of 360 rounds commit instead of 83; release 0.6.0 commits 149.
 
 | Other option | Result |
 |---|---|
