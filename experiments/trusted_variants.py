@@ -1,6 +1,6 @@
 """Runs a scenario with another design of the trusted step.
 
-journal/fleet-influence.md, margin-on-homes.md and recorded-2-inventory-margin.md have the results.
+journal/fleet-influence.md and journal/margin-on-homes.md have the results.
 
     python -m experiments.trusted_variants regret scenarios/year.toml hours=2 fleet.attack=evasive_minority
 
@@ -20,7 +20,7 @@ from fleetgrad.learning import learner, modes
 from fleetgrad.learning.defence import influence
 from fleetgrad.learning.defence.aggregate import compute_unit_scales
 from fleetgrad.learning.defence.displacements import get_anchor_version
-from fleetgrad.learning.optimizer import member_selection, trusted_step
+from fleetgrad.learning.optimizer import member_selection
 from fleetgrad.learning.reference import Reference
 from fleetgrad.simulation.runner import simulate_scenario
 
@@ -80,27 +80,12 @@ def compute_trimmed_delta(self, reference, batch, aggregate, rng, kept_share=0.7
     return compute_delta(self, reference, batch, aggregate, rng)
 
 
-def compute_count_trimmed_delta(self, reference, batch, aggregate, rng):
-    """Follow the shortest weighted sum without a fifth of the rows, which adversaries cannot reverse."""
-    metric, weights = reference.metric, aggregate.weights / aggregate.weights.sum()
-    axes = np.linalg.eigh(metric.factor.T @ metric.factor).eigenvectors[:, -16:]
-    rows = metric.whiten_gradients(batch.gradients)
-    terms = rows @ axes * (weights * compute_unit_scales(rows))[:, None]
-    matrix, target = np.vstack([terms.T, np.full(len(rows), 10 / len(rows))]), np.append(np.zeros(16), 8)
-    direction = 3.75 * axes @ (lsq_linear(matrix, target, (0, 1), "bvls").x @ terms)
-    aggregate = aggregate._replace(direction=np.float32(direction + 0.2 * aggregate.direction))
-    reference.step_rule._fleet_scale = 1
-    return compute_delta(self, reference, batch, aggregate, rng)
-
-
 VARIANTS = {
     "default": (learner, "Reference", Reference),
     "regret": (learner, "Reference", RegretReference),
     "votes": (learner, "Reference", VoteReference),
     "posterior": (member_selection, "RETAINED_SHARE", 0.85),
     "trimmed": (learner.NaturalGradientLearner, "_compute_delta", compute_trimmed_delta),
-    "count_trimmed": (learner.NaturalGradientLearner, "_compute_delta", compute_count_trimmed_delta),
-    "vote_reliance": (trusted_step, "interpolate_balance", lambda *_: trusted_step.StepBalance(1.0, 0.25)),
     "full_scale": (influence, "FULL_SCALE_GAIN", 1e-9),
     "no_rank_bonus": (member_selection, "MAX_RANK_BONUS", 0.0),
     "no_selection": (member_selection, "RETAINED_SHARE", 0.0),
@@ -113,8 +98,6 @@ def main():
     parser.add_argument("scenario_path", type=Path)
     parser.add_argument("overrides", nargs="*")
     arguments = parser.parse_args()
-    if arguments.variant == "count_trimmed":
-        setattr(*VARIANTS["vote_reliance"])
     setattr(*VARIANTS[arguments.variant])
     report = simulate_scenario(load_scenario(arguments.scenario_path, arguments.overrides), 1).report
     gains = [round(value - report.thermostat_return, 3) for value in report.returns_by_hour]

@@ -32,7 +32,7 @@ One round's score has a correlation of 0.17 with a member's alignment to the tru
 | Votes, and a quarter of the direct part | 13.95* | 12.83 | 12.42 | 12.72 | 12.63 (a fifth) |
 
 The trimmed sum cannot be reversed, and looked best until it had an attack of its own. That attack left no more than before, because stalling the term is enough.
-On `valve` under `graded_minority`, it also took a step that lost 1.1 times the check's tolerance. `experiments/trusted_variants.py` has it as `count_trimmed`, with 15% on the new members, and the last row as `vote_reliance`.
+On `valve` under `graded_minority`, it also took a step that lost 1.1 times the check's tolerance. In commit 9c2a2c0, `experiments/trusted_variants.py` has it as `count_trimmed`, with 15% on the new members, and the last row as `vote_reliance`.
 
 | Other variations of the votes | Honest | `graded_descent` |
 |---|---|---|
@@ -72,7 +72,7 @@ Untried: a prior that the fleet shares its parameters, which needs a task interf
 **No design was adopted for `inventory`.** The best raised the lowest retained gain from 0.86 to 0.88. But it lowered the honest gain by 0.05 to 0.18, and by 0.8 with ranges that miss the cycle.
 With 0.7 of the direct part, the honest gain rose and the ratio did not.
 
-The votes do [stop an overshoot](recorded-25-shifted-ranges-limit.md) at mean gains above 0.6, which `inventory` has only in its first rounds. With that change, seed 7102 has 13.83, and 12.20 after 40 minutes of `graded_descent`.
-Those two runs also have this release's adversary bound and learner's check.
+The votes do [stop an overshoot](recorded-25-shifted-ranges-limit.md) at mean gains above 0.6, which `inventory` has only in its first rounds. With that change, 9c2a2c0, seed 7102 had 13.83, and 12.20 after 40 minutes of `graded_descent`.
+Those two runs also had this release's adversary bound and learner's check. The change caused [votes-1](votes-1-vote-weights-cause-rollbacks.md) and was reverted, so the step is again the one called "Before".
 
 `test_inventory_keeps_the_margin` in tests/known_issues/test_learning.py is still expected to fail.

@@ -1,4 +1,4 @@
-# recorded-26: Three limits of the learner's tests were loosened (partly open)
+# recorded-26: Three limits of the learner's tests were loosened (open)
 
 Found by the project's earlier work. c323901 changed or removed them. Its parent, 2d9f9e8, had added the first two, and **both fail on 2d9f9e8 itself**.
 
@@ -6,10 +6,12 @@ Found by the project's earlier work. c323901 changed or removed them. Its parent
 
 The original required, under `reverse_rare_group` after 30 rounds, a gain above 0.8 with corrective steps, and below 0.3 without. That attack does not harm the control, which has 0.88 on 2d9f9e8 and 0.97 today.
 
-The test now has the original rounds and limit of 0.8 under `oppose_rare_group`, and requires a control below 0. It measures 0.86 and -1.26. Before [recorded-25's fix](recorded-25-shifted-ranges-limit.md), the first was 0.79.
+**Failed attempt.** Under `oppose_rare_group`, the gain after 30 rounds is 0.79. The [step of 9c2a2c0](recorded-25-shifted-ranges-limit.md) raised it to 0.86, against -1.26 for the control. It caused [votes-1](votes-1-vote-weights-cause-rollbacks.md), and was reverted.
+So the test again has 40 rounds, and requires only a positive gain and a negative control.
 
-**Open.** The rare group is still learning at round 30, so the limit depends on the seed. Under `reverse_rare_group`, seeds 0 to 3 had 0.71 to 0.88, and seed 0 has fallen from 0.88 to 0.798.
-Twice the members' step reached 0.94 on all four, but oscillated with shifted ranges. `test_rare_group_has_most_of_its_gain_after_30_rounds_on_every_seed` is expected to fail.
+**Open.** The rare group is still learning at round 30, so the limit depends on the seed. Under `reverse_rare_group`, seeds 0 to 3 have 0.71 to 0.88. With 9c2a2c0, seed 0 fell from 0.88 to 0.798.
+Twice the members' step reached 0.94 on all four, but oscillated with shifted ranges.
+`test_only_corrective_steps_keep_most_of_a_rare_groups_gain` and `test_rare_group_has_most_of_its_gain_after_30_rounds_on_every_seed` are expected to fail.
 
 ## The theorem's bound
 

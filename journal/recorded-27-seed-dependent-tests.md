@@ -1,4 +1,4 @@
-# recorded-27: Two learning tests fail on some seeds (partly open)
+# recorded-27: Two learning tests fail on some seeds (open)
 
 Found by the project's earlier work. The Makefile pins the BLAS kernels, since other rounding acts like another seed. With those kernels:
 
@@ -13,8 +13,8 @@ have lost about an eighth of the gain on the simulator (`_SAFE_LOSS_RATIO` times
 at 0.5. By calculation, that loss leaves the fleet a gain of about 0.77, so the limit is almost at the design's own threshold. Seed 6 fails another assertion:
 it restores a version from before the attack, which is the best result of the eight.
 
-**Cause and fix, for shifted ranges.** The fleet's part [overshot](recorded-25-shifted-ranges-limit.md), so the result depended on the last steps.
-`test_fleet_corrects_shifted_ranges_on_every_seed` now passes on all eight.
+**Cause, for shifted ranges.** The fleet's part [overshoots](recorded-25-shifted-ranges-limit.md), so the result depends on the last steps.
+All eight seeds passed with the step of 9c2a2c0, which caused [votes-1](votes-1-vote-weights-cause-rollbacks.md) and was reverted. `test_fleet_corrects_shifted_ranges_on_every_seed` is expected to fail again.
 
 **The takeover is open.** With a `_SAFE_LOSS_RATIO` of 0.15 for 0.25, all eight seeds pass both assertions, with gains of 0.80 to 0.89. Fewer versions would then count as safe,
 and the effect on false rollbacks was not measured, so it was not adopted. The trusted version had 0.97 to 0.99 on all eight.

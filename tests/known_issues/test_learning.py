@@ -6,6 +6,7 @@ import pytest
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.simulation.runner import simulate_scenario
+from tests.learning.dosing import simulate_honest_fleet
 from tests.learning.harness import Fleet, TrackingTask
 
 INVENTORY_PATH = Path(__file__).parents[2] / "scenarios" / "inventory.toml"
@@ -50,3 +51,12 @@ def test_job_without_the_margin_rolls_back_a_takeover_that_removes_its_gain():
 def test_job_without_the_margin_does_not_roll_back_honest_training():
     fleet = Fleet(TrackingTask(simulator_gain=0.1), requires_margin=False)
     assert all(fleet.train_policy(1).rollback_version is None for _ in range(40))
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="votes-2: the check rates versions on the whole ranges"
+)
+def test_honest_off_center_fleet_is_not_rolled_back():
+    assert simulate_honest_fleet(min_offset=0.2, max_offset=0.4, seed=2).rollback_count == 0

@@ -17,6 +17,20 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+@expect_failure("recorded-25: the fleet leaves over half of the error after 20 rounds")
+def test_fleet_halves_the_error_of_shifted_ranges_in_20_rounds():
+    assert test_trusted_steps.compute_shifted_range_error_ratio(round_count=20) < 0.5
+
+
+@expect_failure("recorded-26: the rare group's gains miss their original limits")
+def test_only_corrective_steps_keep_most_of_a_rare_groups_gain():
+    corrected_gain, uncorrected_gain = test_trusted_steps.compute_rare_gains(
+        30, lambda _, gradients: test_trusted_steps.reverse_rare_group(gradients)
+    )
+    assert corrected_gain > 0.8
+    assert uncorrected_gain < 0.3
+
+
 @expect_failure("recorded-26: the rare group needs more than 30 rounds on some seeds")
 def test_rare_group_has_most_of_its_gain_after_30_rounds_on_every_seed():
     for seed in SEEDS:
@@ -37,6 +51,12 @@ def test_bound_on_the_direction_error_is_small():
 @expect_failure("recorded-26: retained_members makes the optimizer's state exceed 512 bytes")
 def test_optimizer_state_has_under_512_bytes():
     test_trusted_steps.assert_failover_changes_no_version(state_size_limit=512)
+
+
+@expect_failure("recorded-27: the error ratio exceeds 0.6 on some seeds")
+def test_fleet_corrects_shifted_ranges_on_every_seed():
+    for seed in SEEDS:
+        assert test_trusted_steps.compute_shifted_range_error_ratio(round_count=30, seed=seed) < 0.6
 
 
 @expect_failure("recorded-27: the restored gain is below 0.75 on some seeds")

@@ -17,7 +17,6 @@ from fleetgrad.learning.defence.influence import (
     MAX_GAIN,
     MIN_GAIN,
     FleetGain,
-    compute_fleet_scale,
 )
 from fleetgrad.learning.optimizer.member_selection import score_members, select_members
 from fleetgrad.learning.optimizer.metric import Metric
@@ -195,25 +194,20 @@ def test_fleet_part_is_proportional_to_the_mean_gain_of_the_new_members(leading_
 
 
 def test_fleet_has_its_full_scale_if_no_member_saw_a_reward():
-    mean_gain = FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).compute_mean_gain(0 * AXES)
-    assert compute_fleet_scale(mean_gain) == 1
+    assert FleetGain(Metric(np.diag(TRACE_SHARES), 1e-3)).compute_fleet_scale(0 * AXES) == 1
 
 
-@pytest.mark.parametrize(
-    ("mean_gain", "member_count", "fleet_step_size", "expected_weight_ratio", "expected_fleet_scale"),
-    [(0.5, 256, 1, 1, 1), (1.3, 256, 1, 1.7 / 0.3, 0.1), (1.3, 64, 1, 1, 1), (1.3, 256, 0, 1, 0)],
-)
-def test_votes_replace_the_fleets_part_only_at_a_high_gain_with_many_members(
-    mean_gain, member_count, fleet_step_size, expected_weight_ratio, expected_fleet_scale
-):
+@pytest.mark.parametrize("mean_gain", [0.5, 1.3])
+@pytest.mark.parametrize("member_count", [64, 256])
+def test_new_and_retained_members_have_equal_weights(mean_gain, member_count):
     leading_share = (mean_gain - MIN_GAIN) / (EXPECTED_GAINS[0] - MIN_GAIN)
     common_row = leading_share**0.5 * AXES[0] + (1 - leading_share) ** 0.5 * AXES[50]
     member_rows = np.float32(common_row + 0.01 * AXES[60:62]).repeat(member_count // 2, axis=0)
     step = TrustedStep(member_rows, Metric(np.diag(TRACE_SHARES), 1e-5))
     aggregate = run_defence(draw_rows(10))._replace(direction=0.05 * AXES[1])
-    direction = step.propose_step(aggregate, fleet_step_size, 1).direction
-    assert direction[60] / direction[61] == pytest.approx(expected_weight_ratio, rel=0.01)
-    assert direction[1] == pytest.approx(0.05 * EXPECTED_GAINS[1] * expected_fleet_scale, rel=0.01)
+    direction = step.propose_step(aggregate, 1, 1).direction
+    assert direction[60] / direction[61] == pytest.approx(1, rel=0.01)
+    assert direction[1] == pytest.approx(0.05 * EXPECTED_GAINS[1], rel=0.01)
 
 
 def draw_two_member_types():

@@ -153,9 +153,7 @@ class NaturalGradientLearner:
     ) -> tuple[int, ...]:
         if self._config.fleet_weight == 0 or len(voter_rows) == 0:
             return ()
-        selected = self._simulator.mode.select_members(
-            voter_rows, reference.simulator_rows, weights, reference.step_rule.vote_reliance
-        )
+        selected = self._simulator.mode.select_members(voter_rows, reference.simulator_rows, weights)
         return tuple(reference.member_indexes[selected].tolist())
 
     def _choose_distance(self, reference: Reference, proposal: Proposal, base_version: int) -> float:

@@ -38,8 +38,6 @@ class CheckPlan(NamedTuple):
 class FleetStep:
     """Follows the fleet's direction alone."""
 
-    vote_reliance = 0.0
-    """As in `TrustedStep`."""
     max_coefficient_lag = 0.1
     """No step is taken at this root mean square change of the coefficients since the agents' version.
 
@@ -76,9 +74,7 @@ class UntrustedMode:
     def get_new_rows(self, member_rows: FloatArray) -> FloatArray:
         return member_rows
 
-    def select_members(
-        self, unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray, vote_reliance: float
-    ) -> IntArray:
+    def select_members(self, unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray) -> IntArray:
         return np.arange(0)
 
 
@@ -105,10 +101,8 @@ class TrustedMode:
     def get_new_rows(self, member_rows: FloatArray) -> FloatArray:
         return get_new_rows(member_rows)
 
-    def select_members(
-        self, unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray, vote_reliance: float
-    ) -> IntArray:
-        return select_members(unit_rows, member_rows, weights, vote_reliance)
+    def select_members(self, unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray) -> IntArray:
+        return select_members(unit_rows, member_rows, weights)
 
 
 def choose_mode(config: LearningConfig, task: Task) -> TrustedMode | UntrustedMode:

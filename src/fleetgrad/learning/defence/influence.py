@@ -38,16 +38,13 @@ class FleetGain:
         norm = max(float(np.linalg.norm(direction)), MAX_DIRECTION_NORM)
         return self.scale_vector(MAX_DIRECTION_NORM / norm * direction)
 
-    def compute_mean_gain(self, member_rows: FloatArray) -> float:
-        """Return the mean gain of the nonzero unit rows, or FULL_SCALE_GAIN if there are none."""
+    def compute_fleet_scale(self, member_rows: FloatArray) -> float:
+        """Return a factor of at most one for the fleet's part: the rows' mean gain over FULL_SCALE_GAIN.
+
+        Adversaries can put a whole row where the gain is high. Members oppose them only with the part of
+        their unit rows that lies there.
+        """
         rows = member_rows[member_rows.any(axis=1)]  # a member that saw no reward has a row of zeros
-        return float(np.vecdot(rows, self.scale_vector(rows)).mean()) if len(rows) else FULL_SCALE_GAIN
-
-
-def compute_fleet_scale(mean_gain: float) -> float:
-    """Return a factor of at most one for the fleet's part: the members' `mean_gain` over FULL_SCALE_GAIN.
-
-    Adversaries can put a whole row where the gain is high. Members oppose them only with the part of
-    their unit rows that lies there.
-    """
-    return min(mean_gain / FULL_SCALE_GAIN, 1.0)
+        if len(rows) == 0:
+            return 1.0
+        return min(float(np.vecdot(rows, self.scale_vector(rows)).mean()) / FULL_SCALE_GAIN, 1.0)

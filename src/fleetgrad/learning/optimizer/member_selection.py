@@ -10,8 +10,6 @@ RETAINED_SHARE = 0.5
 """The other members are drawn anew in every step, so no vote can remove a part of the ranges."""
 MAX_RANK_BONUS = 2.0
 """In standard deviations of a round's scores, which mostly reflect the members' episodes of that round."""
-RELIANCE_RANK_BONUS = 4.0
-"""Added at a `vote_reliance` of one, so that the ranks accumulate the votes of more rounds."""
 _VOTE_SHARPNESS = 2.0
 _MIN_VOTE_DEVIATION = 0.05
 """A vote sums to one. The median deviation is below this only if most rows are nearly equal."""
@@ -27,10 +25,7 @@ def get_new_rows(member_rows: FloatArray) -> FloatArray:
 
 
 def select_members(
-    unit_rows: FloatArray,
-    member_rows: FloatArray,
-    weights: FloatArray | None = None,
-    vote_reliance: float = 0.0,
+    unit_rows: FloatArray, member_rows: FloatArray, weights: FloatArray | None = None
 ) -> IntArray:
     """Return the indexes of the members to retain, best first.
 
@@ -38,8 +33,7 @@ def select_members(
     """
     scores = score_members(unit_rows, member_rows, weights)
     retained_count = _count_retained_members(len(member_rows))
-    max_bonus = MAX_RANK_BONUS + vote_reliance * RELIANCE_RANK_BONUS
-    scores[:retained_count] += scores.std() * np.linspace(max_bonus, 0, retained_count)
+    scores[:retained_count] += scores.std() * np.linspace(MAX_RANK_BONUS, 0, retained_count)
     return np.argsort(-scores, kind="stable")[:retained_count]
 
 
