@@ -66,6 +66,42 @@ def test_member_that_hears_its_leader_again_stays_blocked_until_it_can_write(sta
     assert asyncio.run(EtcdMember._is_blocked(member, status)) == expected
 
 
+@pytest.mark.parametrize(
+    ("role", "write_seconds", "expected_restart_time"),
+    [
+        pytest.param(EtcdRole.FOLLOWER, 1.2, None, id="round trips of 0.6 s"),
+        pytest.param(EtcdRole.FOLLOWER, 2.2, None, id="round trips of 1.1 s"),
+        pytest.param(EtcdRole.FOLLOWER, float("inf"), 47, id="a silent stream to the leader"),
+        pytest.param(EtcdRole.DISCONNECTED, float("inf"), 44, id="no leader"),
+    ],
+)
+def test_member_is_restarted_after_a_partition_only_if_it_cannot_commit(
+    monkeypatch, role, write_seconds, expected_restart_time
+):
+    async def confirm_revision(timeout_seconds):
+        clock.now += min(write_seconds, timeout_seconds)
+        if write_seconds > timeout_seconds:
+            raise EtcdError("no quorum")
+
+    async def find_restart_time():
+        peer = ReplicaReport("b", None, processes={"etcd": ProcessReport(1, 1)})
+        while clock.now < 300:
+            clock.now += 1
+            peers = [] if 10 <= clock.now < 40 else [peer]
+            if await EtcdMember._needs_new_connections(member, clock.now > 10, peers):
+                return clock.now
+        return None
+
+    clock = SimpleNamespace(now=0)
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    member = SimpleNamespace(
+        report=SimpleNamespace(etcd_role=role),
+        _connection_watchdog=watchdog.ConnectionWatchdog(2, 3.0),
+        _etcd=SimpleNamespace(confirm_revision=confirm_revision),
+    )
+    assert asyncio.run(find_restart_time()) == expected_restart_time
+
+
 def test_killed_child_resets_its_connections():
     with socket.create_server(("127.0.0.1", 0)) as server:
         with socket.create_connection(server.getsockname()) as connection:

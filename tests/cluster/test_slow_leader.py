@@ -1,4 +1,5 @@
 import contextlib
+from types import SimpleNamespace
 
 import pytest
 
@@ -39,6 +40,22 @@ def test_leader_is_demoted_only_if_the_others_can_elect_a_faster_one(
     config = EtcdMembership(replica_count).configs[A]
     leader = create_report(A, EtcdRole.LEADER, leader_seconds)
     peers = [create_report(name, EtcdRole.FOLLOWER, peer_seconds) for name in peer_names]
+    assert (is_slow_leader(leader, config) and has_fast_majority(peers, config)) == expected
+
+
+@pytest.mark.parametrize("election_timeout_ms", [1000, 2000, 5000])
+@pytest.mark.parametrize(
+    ("leader_seconds", "peer_seconds", "expected"), [(0.8, 0.08, True), (0.8, 0.8, False), (0.4, 0.08, False)]
+)
+def test_long_election_timeout_keeps_no_leader_that_is_too_slow_for_the_gateways(
+    election_timeout_ms, leader_seconds, peer_seconds, expected
+):
+    config = SimpleNamespace(election_timeout_ms=election_timeout_ms, majority_count=2)
+    leader = ReplicaReport(A, None, etcd_role=EtcdRole.LEADER, peer_response_seconds={B: leader_seconds})
+    peers = [
+        ReplicaReport(name, None, etcd_role=EtcdRole.FOLLOWER, peer_response_seconds={other: peer_seconds})
+        for name, other in [(B, C), (C, B)]
+    ]
     assert (is_slow_leader(leader, config) and has_fast_majority(peers, config)) == expected
 
 

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import itertools
 import time
 from types import SimpleNamespace
@@ -6,12 +7,14 @@ from types import SimpleNamespace
 import pytest
 
 from fleetgrad.server.learner import election
+from fleetgrad.storage.etcd_client import EtcdError
 
 
 class LaggingMember:
     """The leader renews its heartbeat between every local read and the reader's next transaction."""
 
-    def __init__(self, leader_priority):
+    def __init__(self, leader_priority, write_seconds):
+        self._write_seconds = write_seconds
         self._heartbeats = (b"leader 1 %d %d" % (index, leader_priority) for index in itertools.count())
         self.value = next(self._heartbeats)
 
@@ -24,6 +27,10 @@ class LaggingMember:
         stale_value, self.value = self.value, next(self._heartbeats)
         return self._create_response(stale_value)
 
+    async def confirm_revision(self, timeout_seconds):
+        if self._write_seconds > timeout_seconds:
+            raise EtcdError("no quorum")
+
     async def run_transaction(self, comparison, on_success, on_failure, timeout_seconds):
         succeeded = comparison.get("value") == self.value
         for operation in on_success if succeeded else on_failure:
@@ -32,13 +39,21 @@ class LaggingMember:
         return self._create_response(self.value, succeeded)
 
 
-@pytest.mark.parametrize(("leader_priority", "expected_name"), [(1, "standby"), (3, "leader")])
+@pytest.mark.parametrize(
+    ("leader_priority", "write_seconds", "expected_name"),
+    [
+        (1, 0.16, "standby"),
+        (3, 0.16, "leader"),
+        pytest.param(1, 2.2, "leader", id="unless the standby's renewals would be late"),
+    ],
+)
 def test_higher_priority_preempts_a_heartbeat_that_is_always_read_late(
-    monkeypatch, leader_priority, expected_name
+    monkeypatch, leader_priority, write_seconds, expected_name
 ):
     monkeypatch.setattr(election, "PREEMPTION_SECONDS", 0.0)
-    member = LaggingMember(leader_priority)
+    member = LaggingMember(leader_priority, write_seconds)
     standby = election.LearnerElection(SimpleNamespace(name="standby"), get_priority=lambda: 3)
     standby._archive_current_time = time.monotonic() + 3600
-    asyncio.run(standby._run_election_step(member))
+    with contextlib.suppress(EtcdError):
+        asyncio.run(standby._run_election_step(member))
     assert (standby.leader_name, member.value.split()[0].decode()) == (expected_name, expected_name)

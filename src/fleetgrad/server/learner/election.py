@@ -4,7 +4,8 @@ The leader rewrites one etcd key several times a second. A candidate that sees t
 `TAKEOVER_SECONDS` replaces it by compare-and-swap. Two leaders can overlap after a pause or a partition;
 that wastes a learning step and nothing else, because every append is a compare-and-swap on the head.
 A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
-It also replaces a live leader whose priority has been below its own for `PREEMPTION_SECONDS`.
+It also replaces a live leader whose priority has been below its own for `PREEMPTION_SECONDS`, provided that
+it can commit a write within `TAKEOVER_SECONDS`.
 An etcd lease would be too slow: a new etcd leader restarts every lease (journal/learner-election.md).
 """
 
@@ -158,12 +159,15 @@ class LearnerElection:
                 self._preemption_time = float("inf")
             if not is_eligible or time.monotonic() < min(self._takeover_time, self._preemption_time):
                 return
+        if is_preemption := time.monotonic() >= self._preemption_time:
+            self._preemption_time = float("inf")
+            # Raises EtcdError if this replica's writes are too slow to renew a heartbeat in time.
+            await etcd.confirm_revision(TAKEOVER_SECONDS)
         heartbeat = (
             f"{self._config.name} {self._raft_term} {secrets.token_hex(8)} {self._get_priority()}".encode()
         )
         start_time = time.monotonic()
         # A preemption is unconditional: on a slow link, a live leader's heartbeat is outdated when read.
-        is_preemption = start_time >= self._preemption_time
         put_operation = build_put(_LEADER_KEY, heartbeat)
         response = await etcd.run_transaction(
             build_comparison(_LEADER_KEY, self._heartbeat),

@@ -71,6 +71,8 @@ _RECOVERY_POLL_SECONDS = 0.1
 _MARKER_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 2.0
 _ELECTION_TIMEOUTS_BEFORE_RECONNECTION = 6
+_SLOW_WRITE_TIMEOUT_SECONDS = 3.0
+"""A follower's write takes two round trips, and each is under 1 s while the peers' reports arrive."""
 _MIN_PEER_TIMEOUT_MS = 5000
 """etcd's own timeout for peer connections, which 3.5 does not apply."""
 _REQUEST_FAILURE_DETAIL = "etcd has not accepted a request yet; the replica's log has the cause"
@@ -214,7 +216,7 @@ class EtcdMember:
         await self._stop_if_stalled(peers)
         self._set_peer_timeouts()
         is_blocked = await self._is_blocked(status)
-        if self._process.is_running and self._connection_watchdog.detect_stall(is_blocked, peers):
+        if self._process.is_running and await self._needs_new_connections(is_blocked, peers):
             logger.warning("stopping etcd: its connections have not recovered from a partition")
             if pid := self._process.get_report().pid:
                 reset_connections_at_exit(pid)
@@ -261,6 +263,19 @@ class EtcdMember:
             except EtcdError:
                 return True
         return status is not None and not status.leader
+
+    async def _needs_new_connections(self, is_blocked: bool, peers: Sequence[ReplicaReport]) -> bool:
+        """Return whether the member is stalled after a partition. One that commits slowly is not."""
+        if not self._connection_watchdog.detect_stall(is_blocked, peers):
+            return False
+        if self.report.etcd_role is EtcdRole.DISCONNECTED:
+            return True
+        try:
+            await self._etcd.confirm_revision(_SLOW_WRITE_TIMEOUT_SECONDS)
+        except EtcdError:
+            return True
+        self._connection_watchdog.record_commit()
+        return False
 
     async def _find_stall(self, status: MemberStatus) -> str:
         """Return why a verified voter cannot append or apply entries, or an empty string."""

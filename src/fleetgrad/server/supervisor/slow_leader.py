@@ -24,20 +24,24 @@ _REPORT_TIMEOUT_SECONDS = 20.0
 _PAUSE_ELECTION_TIMEOUTS = 3
 _FAST_RESPONSE_SHARE = 0.25
 """Of the election timeout. An election needs two round trips within half of it."""
+_MAX_LEADER_RESPONSE_SECONDS = 0.65
+"""Whatever the election timeout, a follower's gateway needs two round trips and a synced write in 1.5 s."""
+_MAX_FAST_RESPONSE_SECONDS = 0.5
+"""Below `_MAX_LEADER_RESPONSE_SECONDS`, so that the next leader is not demoted too."""
 
 logger = logging.getLogger(__name__)
 
 
 def is_slow_leader(own: ReplicaReport, config: ReplicaConfig) -> bool:
-    """Return whether `own` leads although no majority responds to it within the election timeout."""
-    max_seconds = config.election_timeout_ms / 1000
+    """Return whether `own` leads although no majority responds to it fast enough."""
+    max_seconds = min(config.election_timeout_ms / 1000, _MAX_LEADER_RESPONSE_SECONDS)
     response_count = 1 + sum(seconds < max_seconds for seconds in own.peer_response_seconds.values())
     return own.etcd_role is EtcdRole.LEADER and response_count < config.majority_count
 
 
 def has_fast_majority(peers: Sequence[ReplicaReport], config: ReplicaConfig) -> bool:
     """Return whether `peers` alone can elect a leader. Otherwise a slow leader is better than none."""
-    max_seconds = _FAST_RESPONSE_SHARE * config.election_timeout_ms / 1000
+    max_seconds = min(_FAST_RESPONSE_SHARE * config.election_timeout_ms / 1000, _MAX_FAST_RESPONSE_SECONDS)
     voters = {peer.name: peer.peer_response_seconds for peer in peers if peer.has_quorum}
     return any(
         1 + sum(name in voters and seconds < max_seconds for name, seconds in response_seconds.items())

@@ -61,6 +61,9 @@ class ConnectionWatchdog:
             key: contact_time + seconds for key, contact_time in self._contact_times.items()
         }
 
+    def record_commit(self) -> None:
+        self._stall_start_time = None
+
     @property
     def is_partition_recent(self) -> bool:
         return time.monotonic() - self._partition_end_time < _MAX_RETRANSMISSION_SECONDS
