@@ -20,3 +20,27 @@ A lead is a suspicion that no script has shown. The source is the area of the mo
 | `admin` | One `cartpole` run stopped training after a rollback, while every replica and the fleet ran 0.4.0 | Open. Not pursued |
 | `admin` | An automatic rollback with a restore, `cluster move`, and five replicas | Not tried |
 | `pilot` | A positive copy of a share may hide an unseen exclusion with equal labels from a later restore | Open. Read, not run |
+| `scale`, `storage` | A single voter, and a peer's cloned disk | Not reproduced with file copies and overlapping rejoins of five replicas |
+| `scale` | Faster writers starve a round | Confirmed: load-6 |
+| `scale` | The verifier's listing exceeds its timeout of 2 s | Not reproduced: 0.83 s for 300,000 entries on a standalone etcd |
+| `scale` | The first backup has a limit of 600 s | Unchanged, and ends in an explicit error. Read, not run |
+| `storage` | A hung archiver at etcd's quota | Not run. It is scale-1 |
+| recorded-17 | Unusual writes | Not reproduced: 533 writes gave no server error |
+| `load` | Skewed clocks, slow `fsync` on etcd's leader, large archives over slow links, storage-only replicas, and exchanged addresses | Not tried |
+| `load` | The admin process logs uvloop's "Fatal error on SSL protocol" under faults | Open. No effect was seen |
+| `client` | An overflow on 32-bit Python | Confirmed: client-2 |
+| `client` | A revocation on a full disk, then a restore that lost it | The revocation holds. On a read-only disk, both clients act again after a restart (firmware-4's limit) |
+| `client` | C `fetch` on read-only state hides a stop | Fixed |
+| `client` | `best-policy` is not bound to the key, and Python opens C's state | Fixed. Read, not run |
+| recorded-37 | A late reply, or one read after a suspension, causes more requests | Reproduced: 10 to 34 requests in 30 s, against 6 to 9. The stop was not delayed |
+| `client` | The byte budget under clock changes | Confirmed later: lease-2 |
+| `client` | Without a policy, a home that only heats keeps its heating setpoint in July | Open. Read, not run |
+| `client` | An unwritable disk, a small budget and short sessions may repeat one replayed counter | Open. Read, not run |
+| `client` | recorded-37's other paths, and vectorized `Task` and attack plug-ins | Not tried |
+| `quorum` | 3 of 228 new agents needed 63 to 186 s for a policy under faults | Open. Probably load-4's backoff |
+| `quorum` | A rejoin over etcd's quota, etcd 3.4, five mixed replicas, a leader with little bandwidth, and floods of unknown IDs | Not tried |
+| `lease` | Overrunning rounds confirm no downtime, so short sessions with a full meter may never train | Open. Recorded as a cost of client-1 |
+| `lease` | Two setpoints differ from the plan at Nuuk's clock change | Open. Probably the tester's plan |
+| `lease` | client-2, client-1's script, firmware-11's two rotations, variant-1 without fallback returns, the C return check, and change times on FAT or after a power cut | Not retested |
+| `pilot` | admin-4, and reading-7's metric and alert | Read, not run |
+| `pilot` | recheck-3's crossover within a period, `simulate` under a memory limit, and large rollbacks that are automatic or meet a device with a policy | Not tried |

@@ -16,7 +16,12 @@ over the slow link. Yielding after slow commits alone could leave no leader when
 **Test.** `tests/cluster/test_slow_leader.py`. In three consecutive trials of the tester's script, with 0.45, 0.8 and 0.45 s, each intact replica served 32, 28 to
 29, and 21 to 24 of 40 fetches in the 20 s that include the change of leader. No directory was deleted. In two trials at 0.55 s, each served 70 to 73 of 80, and `rollout set 0` committed.
 
-**What remains.** Requests are refused until the leader has changed. A delay of over 0.5 s each way looks like a partition to the connection watchdog. So in the third
-trial, which followed such a delay, it restarted each etcd once, and that moved the leadership. In the second at 0.55 s it restarted the two intact ones. Peers of release 0.6.0 report no response times.
+**After the first fix.** A delay of over 0.5 s each way looks like a partition to the connection watchdog. So in the third
+trial, which followed such a delay, it restarted each etcd once, and that moved the leadership. In the second at 0.55 s it restarted the two intact ones.
+
+**What remains.** Since [quorum-4](quorum-4-slow-links-after-partition.md), consecutive trials at 0.8, 0.45 and 0.55 s restarted no intact replica's etcd, and their longest gap was
+7.6 s. At 0.45 s the slow replica's own etcd was still restarted twice: by the connection watchdog 6 s after the pause began (cause not found), and 25 s later because its
+verification timed out. `tests/known_issues/test_slow_replica.py` shows the second; no fix was tried. That replica was ready 1.3 s after the delay ended.
+Requests are refused until the leader has changed. Peers of release 0.6.0 report no response times.
 
 **Cost.** No further request while the leader is fast. A leader whose supervisor alone is slow or cut off causes one election.

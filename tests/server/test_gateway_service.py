@@ -4,6 +4,7 @@ import time
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment
 from fleetgrad.coordinator.gateway import Gateway
@@ -200,6 +201,29 @@ def test_first_request_is_served_if_the_archive_gets_its_enrolment_only_afterwar
             async with run_in_background(worker.confirm_heads()):
                 await await_condition(lambda: replies)
         assert replies[0].part.target_version == 0
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_key_enrolled", [True, False])
+def test_request_with_a_new_key_is_decided_by_the_confirmed_head(worker, is_key_enrolled):
+    async def run_test():
+        client, responses = worker.client, []
+        old_device = replace(
+            client.device, public_key=Client(worker.coordinator, "old-key").device.public_key
+        )
+        worker.coordinator.commit(Enrolment([old_device]))
+        assert await worker.follower.wait_for_index(worker.coordinator.state.head_index, 1)
+        async with worker.run_service():
+            datagram = client.seal(client.encode(fetch=Fetch(0)))
+            worker.service.admission.receive_datagram(datagram, "host", responses.append, True)
+            await await_condition(lambda: not len(worker.service.admission))
+            worker.coordinator.commit(Enrolment([client.device if is_key_enrolled else old_device]))
+            async with run_in_background(worker.confirm_heads()):
+                await await_condition(lambda: responses)
+        [datagrams] = responses
+        versions = [reply.part.target_version for reply in client.open(datagrams)]
+        assert versions == ([0] if is_key_enrolled else [])
 
     asyncio.run(run_test())
 

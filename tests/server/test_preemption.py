@@ -44,7 +44,7 @@ class LaggingMember:
     [
         (1, 0.16, "standby"),
         (3, 0.16, "leader"),
-        pytest.param(1, 2.2, "leader", id="unless the standby's renewals would be late"),
+        pytest.param(1, 1.1, "leader", id="unless the standby's renewals would be late"),
     ],
 )
 def test_higher_priority_preempts_a_heartbeat_that_is_always_read_late(

@@ -14,7 +14,7 @@ import heapq
 import hmac
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing
 from functools import lru_cache
 
@@ -57,7 +57,10 @@ from fleetgrad.protocol.messages import (
     Submission,
 )
 
-__all__ = ["Exchange", "Gateway", "Send"]
+__all__ = ["Arrival", "Exchange", "Gateway", "Send"]
+
+Arrival = tuple[bytes, str, Send, bool]
+"""(datagram, host, send, has_connection)."""
 
 MAX_UNCONFIRMED_REQUESTS = 20_000
 _HELD_CODES = (OutcomeCode.PENDING, OutcomeCode.PAUSED)
@@ -78,6 +81,8 @@ class Gateway:
         self._get_windows = lru_cache(2)(self._list_windows)
         self.round_close_time = math.inf
         """When the open round is due to close. The caller keeps it current."""
+        self.defer_unauthenticated: Callable[[Session, Arrival], bool] = lambda session, arrival: False
+        """Gets a request that the session's key does not open. Returns whether the caller keeps it."""
         self.pending = PendingSubmissions()
         self.counters: Counter[str] = Counter()
         """Totals for monitoring: bytes, served and dropped requests, and refusals by reason."""
@@ -95,6 +100,7 @@ class Gateway:
     ) -> None:
         """Admit one datagram from `host`. `has_connection` says that the transport validated the address."""
         self.counters["bytes_received"] += len(datagram)
+        session = plaintext = None
         try:
             if len(datagram) > MAX_DATAGRAM_SIZE:
                 raise EnvelopeError(f"datagram of {len(datagram)} bytes exceeds {MAX_DATAGRAM_SIZE}")
@@ -102,7 +108,9 @@ class Gateway:
             nonce, plaintext = session.keys.open_request(datagram)
             message_version, counter = decode_request_prefix(plaintext)
         except (EnvelopeError, DecodeError):
-            self._responder.drop_request(send, "dropped_unauthenticated")
+            arrival = datagram, host, send, has_connection
+            if not (session and plaintext is None and self.defer_unauthenticated(session, arrival)):
+                self._responder.drop_request(send, "dropped_unauthenticated")
             return
         cookie = self._responder.create_cookie(session, host)
         exchange = Exchange(session, nonce, send, len(datagram), cookie, has_connection, _UNDECODED_REQUEST)

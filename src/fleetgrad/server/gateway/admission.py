@@ -8,7 +8,8 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 
-from fleetgrad.coordinator.gateway import Gateway, Send
+from fleetgrad.coordinator.gateway import Arrival, Gateway, Send
+from fleetgrad.coordinator.sessions import Session
 from fleetgrad.protocol.envelope import EnvelopeError, read_agent_id
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice
 from fleetgrad.storage.agent_store import AgentStore
@@ -18,11 +19,12 @@ MAX_FIRST_CONTACTS = 20_000
 _LOOKUP_BATCH_SIZE = 64
 """In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
 _MAX_UNKNOWN_CONTACTS = 256
-"""Requests whose enrolment may not be in this archive yet. Further ones are dropped at once."""
+"""Requests whose enrolment or new key may not be in this archive yet. Further ones are dropped at once."""
 
 Receive = Callable[[bytes, str, Send, bool], None]
 """Takes (datagram, host, send, has_connection)."""
-_Arrival = tuple[bytes, str, Send, bool]
+_UnknownContact = tuple[int, bytes | None, Arrival]
+"""With the claimed agent ID, and the public key that failed to authenticate it, if the ID is enrolled."""
 
 
 class AdmissionQueue:
@@ -30,11 +32,12 @@ class AdmissionQueue:
         self._gateway = gateway
         self._agents = agents
         self._admit = admit
-        self._unchecked: deque[tuple[int, _Arrival]] = deque()
+        self._unchecked: deque[tuple[int, Arrival]] = deque()
         """With the agent ID that each one claims."""
-        self._enrolled: deque[_Arrival] = deque()
-        self._unknown: list[tuple[int, _Arrival]] = []
+        self._enrolled: deque[Arrival] = deque()
+        self._unknown: list[_UnknownContact] = []
         self._has_first_contacts = asyncio.Event()
+        gateway.defer_unauthenticated = self._defer_unauthenticated
 
     def __len__(self) -> int:
         return len(self._unchecked) + len(self._enrolled)
@@ -75,20 +78,25 @@ class AdmissionQueue:
             if agent_id in records:
                 self._enrolled.append(arrival)
             elif len(self._unknown) < _MAX_UNKNOWN_CONTACTS:
-                self._unknown.append((agent_id, arrival))
+                self._unknown.append((agent_id, None, arrival))
             else:
                 self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
 
-    def take_unknown(self) -> list[tuple[int, _Arrival]]:
-        """Return the requests with unknown IDs. Confirm the head, and pass them to `recheck_unknown`."""
+    def _defer_unauthenticated(self, session: Session, arrival: Arrival) -> bool:
+        if has_capacity := len(self._unknown) < _MAX_UNKNOWN_CONTACTS:
+            self._unknown.append((session.agent_id, session.public_key, arrival))
+        return has_capacity
+
+    def take_unknown(self) -> list[_UnknownContact]:
+        """Return the requests with unknown IDs or keys. Confirm the head, then call `recheck_unknown`."""
         batch, self._unknown = self._unknown, []
         return batch
 
-    def recheck_unknown(self, batch: list[tuple[int, _Arrival]], has_archive_changed: bool) -> None:
-        agent_ids = [agent_id for agent_id, _ in batch]
+    def recheck_unknown(self, batch: list[_UnknownContact], has_archive_changed: bool) -> None:
+        agent_ids = [agent_id for agent_id, _, _ in batch]
         records = self._agents.find_agents("agent_id", agent_ids) if batch and has_archive_changed else {}
-        for agent_id, arrival in batch:
-            if agent_id in records:
+        for agent_id, failed_public_key, arrival in batch:
+            if agent_id in records and records[agent_id].public_key != failed_public_key:
                 self._enrolled.append(arrival)
                 self._has_first_contacts.set()
             else:

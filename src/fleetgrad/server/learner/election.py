@@ -5,7 +5,7 @@ The leader rewrites one etcd key several times a second. A candidate that sees t
 that wastes a learning step and nothing else, because every append is a compare-and-swap on the head.
 A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
 It also replaces a live leader whose priority has been below its own for `PREEMPTION_SECONDS`, provided that
-it can commit a write within `TAKEOVER_SECONDS`.
+it can commit a write well within `TAKEOVER_SECONDS`.
 An etcd lease would be too slow: a new etcd leader restarts every lease (journal/learner-election.md).
 """
 
@@ -34,6 +34,8 @@ MAX_ARCHIVE_DELAY_SECONDS = 3.0
 _LEADER_KEY = KEY_PREFIX + b"learner"
 _ARCHIVE_POLL_SECONDS = 0.5
 _LATE_HEARTBEAT_SECONDS = 0.3
+_MAX_PREEMPTOR_WRITE_SECONDS = TAKEOVER_SECONDS - 2 * HEARTBEAT_SECONDS
+"""The margin covers the other candidates' polling interval and jitter."""
 
 logger = logging.getLogger(__name__)
 
@@ -162,7 +164,7 @@ class LearnerElection:
         if is_preemption := time.monotonic() >= self._preemption_time:
             self._preemption_time = float("inf")
             # Raises EtcdError if this replica's writes are too slow to renew a heartbeat in time.
-            await etcd.confirm_revision(TAKEOVER_SECONDS)
+            await etcd.confirm_revision(_MAX_PREEMPTOR_WRITE_SECONDS)
         heartbeat = (
             f"{self._config.name} {self._raft_term} {secrets.token_hex(8)} {self._get_priority()}".encode()
         )
