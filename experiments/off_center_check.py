@@ -18,10 +18,13 @@ from fleetgrad.learning import learner
 from fleetgrad.learning.optimizer.member_selection import get_new_rows
 from fleetgrad.learning.reference import Reference
 from fleetgrad.simulation.attacks.interface import Attack
+from fleetgrad.simulation.attacks.whitening import normalize_rows
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning import dosing
 
 MIN_SUPPORTING_FRACTION = 0.8
+MAX_HARMED_FRACTION = 0.2
+LEADING_AXIS_COUNT = 4
 compute_step = learner.NaturalGradientLearner.compute_step
 
 
@@ -62,10 +65,25 @@ def compute_supported_step(self, context, batch):
     return compute_step(self, context, batch)
 
 
+def compute_unharmed_step(self, context, batch):
+    """Skip a rollback if under MAX_HARMED_FRACTION of the rows oppose the loss as the median member does."""
+    reference = self.get_reference(context)
+    rows, new_rows = reference.metric.whiten_rows(batch.gradients), get_new_rows(reference.simulator_rows)
+    # Unit rows of agents are shorter than the members' along these axes, so both are normalized there.
+    axes = np.linalg.svd(new_rows, full_matrices=False).Vh[:LEADING_AXIS_COUNT].T
+    rows, new_rows = normalize_rows(rows @ axes), normalize_rows(new_rows @ axes)
+    mean = new_rows.mean(axis=0)
+    harmed_fraction = np.mean(rows @ mean > np.median(new_rows @ mean))
+    if harmed_fraction < MAX_HARMED_FRACTION:
+        reference.check = reference.check._replace(loss_ratio=0.0)
+    return compute_step(self, context, batch)
+
+
 VARIANTS = {
     "default": (learner, "Reference", Reference),
     "retained": (learner, "Reference", RetainedReference),
     "supported": (learner.NaturalGradientLearner, "compute_step", compute_supported_step),
+    "unharmed": (learner.NaturalGradientLearner, "compute_step", compute_unharmed_step),
 }
 
 

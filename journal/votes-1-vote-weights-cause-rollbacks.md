@@ -15,5 +15,6 @@ The parts of 9c2a2c0 were not measured separately. Its factors had been tuned on
 **Fix.** The step is again that of 9e9070a. The rejected code is in 9c2a2c0. The remaining rollbacks are [votes-2](votes-2-off-center-fleet-is-rolled-back.md).
 
 **Tests.** `test_moderately_off_center_fleet_keeps_half_of_the_reachable_gain` in tests/learning/test_off_center_fleet.py, and `test_new_and_retained_members_have_equal_weights` in tests/learning/test_defence.py.
+Both fail with the step of 9c2a2c0, at a gain of 0.09 and a weight ratio of 5.7.
 
 **Cost.** recorded-25 is open again, as are the parts of [recorded-26](recorded-26-rare-group-limits.md) and [recorded-27](recorded-27-seed-dependent-tests.md) that 9c2a2c0 had fixed.
