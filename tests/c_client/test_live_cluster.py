@@ -37,7 +37,7 @@ pytestmark = [pytest.mark.cluster, pytest.mark.slow]
 EPISODE_COUNT = 8
 # Each version changes another block, so a few versions need a download of several fetches.
 JOB = JobConfig(
-    learning=LearningConfig(algorithm="unfiltered", requires_margin=False),
+    learning=LearningConfig(algorithm="unfiltered"),
     coordinator=create_small_fleet_config(
         round_seconds=0.25, min_window_rounds=1, max_version_lag=1, rotation_versions=1
     ),

@@ -185,7 +185,7 @@ def test_update_supplies_the_inputs_that_have_moved_since_an_earlier_release(tmp
         scenario_path = tmp_path / "scenario.toml"
         write_scenario(scenario_path, admin.get_job().config)
         scenario_path.write_text(scenario_path.read_text().replace("inputs/", "moved/"))
-        run_command(directory, "training", "update", scenario_path, "--set", "learning.requires_margin=false")
+        run_command(directory, "training", "update", scenario_path)
         shutil.rmtree(inputs)
         wait_until(lambda: all(replica.state == "serving" for replica in admin.get_status().replicas))
         export = run_command(directory, "policy", "export", tmp_path / "policy.safetensors")

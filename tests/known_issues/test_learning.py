@@ -5,6 +5,8 @@ from pathlib import Path
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.errors import InputError
+from fleetgrad.learning.margin import check_job_margin
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning.dosing import simulate_honest_fleet
 from tests.learning.harness import Fleet, TrackingTask
@@ -60,3 +62,9 @@ def test_job_without_the_margin_does_not_roll_back_honest_training():
 )
 def test_honest_off_center_fleet_is_not_rolled_back():
     assert simulate_honest_fleet(min_offset=0.2, max_offset=0.4, seed=2).rollback_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="margin-3: `unfiltered` only warns")
+def test_unfiltered_job_is_refused_by_default():
+    with pytest.raises(InputError):
+        check_job_margin(load_scenario(None, ["learning.algorithm=unfiltered"]).job)

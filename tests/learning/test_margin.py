@@ -63,7 +63,6 @@ def test_job_without_trusted_steps_is_refused_unless_it_waives_the_margin(overri
     ("overrides", "remedy"),
     [
         (["learning.fleet_weight=10"], "learning.fleet_weight=1"),
-        (["learning.algorithm=unfiltered"], "learning.algorithm=default"),
         *(
             (
                 [PENDULUM, option, "environment.simulator.ranges.g=[2, 9]"],
@@ -78,6 +77,11 @@ def test_job_whose_settings_void_the_margin_is_refused_unless_it_waives_it(overr
         check_job_margin(load_scenario(None, overrides).job)
     for override in (remedy, "learning.requires_margin=false"):
         check_job_margin(load_scenario(None, [*overrides, override]).job)
+
+
+def test_unfiltered_job_is_accepted_with_a_warning(caplog):
+    check_job_margin(load_scenario(None, ["learning.algorithm=unfiltered"]).job)
+    assert "no margin" in caplog.text
 
 
 def read_stored_job(job, is_from_earlier_release=False):

@@ -26,7 +26,7 @@ TIMEOUT_SECONDS = 90
 # One submission makes a version, and every agent has a slot in every round.
 JOB = JobConfig(
     policy=PolicyConfig(hidden_sizes=(16,), block_count=4),
-    learning=LearningConfig(algorithm="unfiltered", requires_margin=False),
+    learning=LearningConfig(algorithm="unfiltered"),
     coordinator=CoordinatorConfig(
         round_seconds=0.2,
         rotation_versions=10_000,

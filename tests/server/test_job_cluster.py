@@ -100,7 +100,7 @@ def test_cluster_whose_code_changed_everywhere_starts_exports_and_accepts_the_up
 
 def test_job_without_the_margin_keeps_running_and_is_updated_only_with_a_waiver(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
-    job = replace(TANK_JOB, learning=replace(TANK_JOB.learning, corrective_steps=0, requires_margin=True))
+    job = replace(TANK_JOB, learning=replace(TANK_JOB.learning, corrective_steps=0))
     directory = tmp_path / "cluster"
     arguments = ["training", "update", write_scenario(tmp_path / "scenario.toml", job)]
     arguments += ["--set", "learning.step_size=1.5"]

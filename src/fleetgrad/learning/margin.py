@@ -34,9 +34,7 @@ def check_job_margin(job: JobConfig, task: Task | None = None, current: JobConfi
     """
     if not job.learning.requires_margin:
         return
-    if job.learning.algorithm == "unfiltered":
-        cause, remedy = "learning.algorithm=unfiltered turns the defence off", "set it to default"
-    elif job.learning.corrective_steps == 0:
+    if job.learning.corrective_steps == 0:
         cause, remedy = "learning.corrective_steps=0 omits the trusted steps", "set it to at least 1"
     elif job.environment.simulator_options or job.environment.simulator.is_distorted_fleet:
         keys = "simulator_options" if job.environment.simulator_options else "simulator.mismatch or diversity"
@@ -65,6 +63,8 @@ def check_job_margin(job: JobConfig, task: Task | None = None, current: JobConfi
             "simulator_ranges, or set environment.simulator.is_exact=true if it behaves like the devices"
         )
     else:
+        if job.learning.algorithm == "unfiltered":
+            logger.warning("learning.algorithm=unfiltered turns the defence off, so the job has no margin")
         return
     raise InputError(
         f"{cause}, so 20% adversaries can remove most of the gain; {remedy}. "
