@@ -145,3 +145,13 @@ def test_decline_that_continues_after_a_won_trial_is_refused(episode_count, fall
     means = np.linspace((fallback_return, -1), (fallback_return, -10), episode_count)
     returns = np.random.default_rng(0).normal(np.pad(means, ((64, 120), (0, 0)), "edge"), 0.3)
     assert sum(run_episodes(Actor(BASIS, 0), returns)[-40:]) == 4
+
+
+def test_gradual_harm_is_refused_with_one_complete_pair_per_trial():
+    check, fallback_count, decisions = ReturnCheck(), 0, ""
+    for policy_return in np.linspace(0, -20, 200):  # the moving standard deviation is 1 to 3
+        decisions += str(int(check.allows_policy))
+        fallback_count += not check.allows_policy
+        fallback_return = policy_return + 4 if fallback_count % 4 == 0 else math.nan
+        check.record_episode(policy_return if check.allows_policy else fallback_return)
+    assert "0" * 32 in decisions

@@ -449,3 +449,54 @@ def test_repeated_enrolment_after_an_incomplete_restore_does_not_silently_remove
     cluster.run_command("agents", "enrol", path)
     with pytest.raises(InputError, match="the label 'site' of 'c'"):
         cluster.restore_backup(backup_directory)
+
+
+def restore_at_source_path(cluster, backup_directory, operators):
+    restored_directory = cluster.restore_backup(backup_directory, operators=operators)["directory"]
+    shutil.copytree(f"{restored_directory}/administrator", cluster.operators[0])
+
+
+def move_source_directory(cluster):
+    os.renames(cluster.operators[0], path := cluster.root / "other-disk" / "moved")
+    cluster.operators[1] = path
+
+
+def test_second_restore_keeps_the_receipts_that_the_first_one_applied(cluster):
+    backup._write_source(AdminClient(cluster.operators[0]), backup_directory := cluster.create_backup())
+    cluster.run_command("agents", "revoke", "a")
+    cluster.run_command(*create_rotation("b"))
+    move_source_directory(cluster)
+    restore_at_source_path(cluster, backup_directory, [1])
+    cluster.run_command("rollout", "set", 0.5)
+    expected_state = cluster.read_state()
+    cluster.restore_backup(backup_directory, operators=[])
+    assert cluster.read_state() == expected_state and expected_state[0]["a"].is_revoked
+    (path,) = cluster.operators[0].glob("replayed-*")
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(InputError, match="cannot read the receipts in"):
+        cluster.restore_backup(backup_directory, operators=[])
+
+
+def test_backup_of_a_lost_machine_is_restored_repeatedly_without_receipts(cluster):
+    backup._write_source(AdminClient(cluster.operators[0]), backup_directory := cluster.create_backup())
+    for _ in range(2):
+        shutil.rmtree(cluster.operators[0])
+        restore_at_source_path(cluster, backup_directory, [])
+        cluster.run_command("rollout", "set", 0.5)
+        assert cluster.restore_backup(backup_directory, operators=[])["skipped_receipts"] == []
+    cluster.operators[0].rename(cluster.root / "renamed")
+    assert cluster.restore_backup(backup_directory, operators=[])["skipped_receipts"] == []
+
+
+@pytest.mark.parametrize("command", [("agents", "revoke", "a"), create_rotation()], ids=["revoke", "rotate"])
+def test_receipts_directories_must_include_a_renamed_restored_cluster(cluster, command):
+    backup._write_source(AdminClient(cluster.operators[0]), backup_directory := cluster.create_backup())
+    move_source_directory(cluster)
+    restore_at_source_path(cluster, backup_directory, [1])
+    cluster.run_command(*command)
+    expected_state = cluster.read_state()
+    cluster.operators[0] = cluster.operators[0].rename(cluster.root / "renamed")
+    with pytest.raises(InputError, match="renamed/receipts has later receipts"):
+        cluster.restore_backup(backup_directory, operators=[1])
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state() == expected_state

@@ -274,7 +274,7 @@ uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 
 typedef struct {
     uint32_t episode_count, remaining_count, delay_count, decline_delay_count;
-    double mean, variance, cumulative_drop, policy_advantage, fallback_return, fallback_sum, min_mean;
+    double mean, variance, cumulative_drop, policy_advantage, fallback_return, fallback_sum, min_mean, pair_margin;
     bool keeps_reference, has_min_mean;
 } fg_return_check;
 

@@ -33,7 +33,7 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
         double advantage = episode_return - check->fallback_return;
         if (!fg_allows_policy(check)) check->fallback_return = episode_return;
         else if (isfinite(advantage)) {
-            check->policy_advantage += advantage;
+            check->policy_advantage += advantage + check->pair_margin;
             check->fallback_sum += check->fallback_return;
         } else {
             check->keeps_reference = true;
@@ -49,7 +49,7 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
             check->has_min_mean = check->remaining_count == 0;
             check->min_mean = check->fallback_sum / PAIR_COUNT;
         }
-        check->policy_advantage = check->fallback_sum = 0;
+        check->policy_advantage = check->fallback_sum = check->pair_margin = 0;
         check->decline_delay_count = AVERAGED_EPISODE_COUNT;
         check->keeps_reference = false;
         return;
@@ -69,7 +69,7 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
         if (check->cumulative_drop > TRIAL_THRESHOLD) check->cumulative_drop = TRIAL_THRESHOLD;
     } else if (check->cumulative_drop > TRIAL_THRESHOLD || (has_declined && check->decline_delay_count == 0)) {
         /* Each season causes a decline, so the fallback must then win by one standard deviation per pair. */
-        if (check->cumulative_drop <= TRIAL_THRESHOLD) check->policy_advantage = PAIR_COUNT * sqrt(check->variance);
+        if (check->cumulative_drop <= TRIAL_THRESHOLD) check->pair_margin = sqrt(check->variance);
         check->cumulative_drop = 0;
         check->remaining_count = TRIAL_EPISODE_COUNT;
     }

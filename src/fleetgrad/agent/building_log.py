@@ -143,8 +143,11 @@ class DayLog:
         if not (self._writer and self._writer.is_alive()):
             documents, self._unsaved_documents = self._unsaved_documents, {}
             self._writer = threading.Thread(target=self._write_files, args=(documents,), daemon=True)
-            self._writer.start()
-            self._writer.join(_WRITE_TIMEOUT_SECONDS)
+            try:
+                self._writer.start()
+                self._writer.join(_WRITE_TIMEOUT_SECONDS)
+            except RuntimeError:  # the process is at its task limit, so this write has no timeout
+                self._write_files(documents)
             if not self._writer.is_alive():
                 self._writer = None
                 return

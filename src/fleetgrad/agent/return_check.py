@@ -32,6 +32,8 @@ class ReturnCheck:
         """The highest of the reference's lower limits so far and the fallback's mean in the last trial."""
         self._decline_delay_count = 0
         """The episodes until a mean below `_min_mean` may start a trial."""
+        self._pair_margin = 0.0
+        """By how much the fallback must win the running trial, per complete pair."""
         self._is_refused = self._is_fallback_partial = False
 
     @property
@@ -52,7 +54,7 @@ class ReturnCheck:
             if not self.allows_policy:
                 self._fallback_return, self._is_fallback_partial = episode_return, is_partial
             elif math.isfinite(advantage := episode_return - self._fallback_return):
-                self._policy_advantage += advantage
+                self._policy_advantage += advantage + self._pair_margin
                 self._fallback_sum += self._fallback_return
             else:
                 self._keeps_reference = True
@@ -68,7 +70,7 @@ class ReturnCheck:
                 if self._remaining_count or not self._keeps_reference:
                     self._episode_count = self._delay_count = 0
                     self._min_mean = -math.inf if self._is_refused else self._fallback_sum / _PAIR_COUNT
-                self._policy_advantage = self._fallback_sum = 0.0
+                self._policy_advantage = self._fallback_sum = self._pair_margin = 0.0
                 self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
             return
         if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
@@ -86,7 +88,7 @@ class ReturnCheck:
         elif has_declined and not self._decline_delay_count:
             self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
             # Each season starts such trials, so the fallback must win by one standard deviation per pair.
-            self._policy_advantage = _PAIR_COUNT * math.sqrt(self._variance)
+            self._pair_margin = math.sqrt(self._variance)
 
     def record_reference(self, episode_return: float) -> None:
         """Call it after each episode in which the device had no policy or no permission to act."""

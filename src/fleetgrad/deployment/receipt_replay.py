@@ -2,11 +2,13 @@
 
 import contextlib
 import glob
+import zlib
 from collections import defaultdict
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import ClusterLayout, load_administrator_config
@@ -65,10 +67,53 @@ def _list_renamed_directories(source: BackupSource) -> list[Path]:
     return sorted({match for pattern in patterns for match in Path(path.parts[0]).glob(pattern)})
 
 
-def _has_unread_changes(archive: Archive, receipts: dict[Path, Receipt], read_names: Container[str]) -> bool:
-    unread_files = ReceiptFiles({path: r for path, r in receipts.items() if path.name not in read_names}, [])
-    _, epochs = order_receipts(_remove_trial_receipts(archive, unread_files).receipts.values(), archive.state)
-    return bool(epochs[0])  # later epochs are of restored clusters, and not of the renamed directory
+def _list_later_epochs(archive: Archive, receipts: dict[Path, Receipt]) -> list[list[Receipt]]:
+    files = _remove_trial_receipts(archive, ReceiptFiles(receipts, []))
+    return order_receipts(files.receipts.values(), archive.state)[1]
+
+
+def select_later_receipts(archive: Archive, receipts: dict[Path, Receipt]) -> dict[Path, Receipt]:
+    later_ids = {id(receipt) for epoch in _list_later_epochs(archive, receipts) for receipt in epoch}
+    return {path: receipt for path, receipt in receipts.items() if id(receipt) in later_ids}
+
+
+def _has_unread_changes(
+    archive: Archive,
+    receipts: dict[Path, Receipt],
+    read_items: dict[str, tuple[Path, Receipt]],
+    includes_restored_clusters: bool,
+) -> bool:
+    epochs = _list_later_epochs(archive, {p: r for p, r in receipts.items() if p.name not in read_items})
+    read_epochs = _list_later_epochs(archive, dict(read_items.values()))
+    devices = {d.name: d for epoch in read_epochs for receipt in epoch for d in receipt.enrolled_devices}
+    # A repeated enrolment has a receipt, but changes nothing.
+    return bool(epochs[0]) or any(
+        not receipt.enrolled_devices or any(devices.get(d.name) != d for d in receipt.enrolled_devices)
+        for epoch in (epochs[1:] if includes_restored_clusters else ())
+        for receipt in epoch
+    )
+
+
+def _get_replayed_file_name(public_key: bytes) -> str:
+    return f"replayed-receipts-{public_key[:8].hex()}"
+
+
+def save_replayed_receipts(cluster_directory: Path, public_key: bytes, receipts: dict[Path, Receipt]) -> None:
+    """Keep `receipts` with the restored cluster, whose own receipts presuppose them."""
+    if receipts:
+        directory = ClusterLayout(cluster_directory).administrator_config_path.parent
+        content = msgspec.msgpack.encode({path.name: receipt for path, receipt in receipts.items()})
+        write_file_durably(directory / _get_replayed_file_name(public_key), zlib.compress(content))
+
+
+def _read_replayed_receipts(archive: Archive, path: Path) -> ReceiptFiles:
+    try:
+        receipts = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=dict[str, Receipt])
+    except (FileNotFoundError, NotADirectoryError):
+        receipts = {}
+    except (OSError, ValueError, zlib.error) as error:
+        return ReceiptFiles({}, [f"cannot read the receipts in {path}: {error}"])
+    return ReceiptFiles(select_later_receipts(archive, {path / name: r for name, r in receipts.items()}), [])
 
 
 def collect_receipts(
@@ -91,8 +136,14 @@ def collect_receipts(
         failures += [
             f"{source.receipts_directory}, which took the backup, has changed, and {path} has later receipts"
             for path in _list_renamed_directories(source)
-            if _has_unread_changes(archive, read_receipts(path, public_keys)[0], unique_items)
+            if _has_unread_changes(
+                archive, read_receipts(path, public_keys)[0], unique_items, bool(directories)
+            )
         ]
+        replayed_path = Path(source.receipts_directory).with_name(_get_replayed_file_name(public_keys[-1]))
+        replayed_files = _read_replayed_receipts(archive, replayed_path)
+        unique_items = {path.name: (path, r) for path, r in replayed_files.receipts.items()} | unique_items
+        failures += replayed_files.failures
     return ReceiptFiles(dict(unique_items.values()), list(dict.fromkeys(failures)))
 
 

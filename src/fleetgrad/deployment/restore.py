@@ -29,6 +29,8 @@ from fleetgrad.deployment.receipt_replay import (
     collect_receipts,
     mark_trial_receipts,
     replay_receipts,
+    save_replayed_receipts,
+    select_later_receipts,
 )
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.queries.log_queries import format_time
@@ -131,6 +133,7 @@ def restore_backup(
                     default_version = planned_body.source_version
                 else:
                     default_version = backup_version
+                later_receipts = select_later_receipts(archive, files.receipts)
                 replay = replay_receipts(archive, files, now)
                 if replay.failures and not skips_failed_receipts:
                     raise InputError(
@@ -160,6 +163,7 @@ def restore_backup(
                 None if replaces_server_key else private_key,
                 earlier_public_keys=(*earlier_keys, public_key) if replaces_server_key else earlier_keys,
             )
+            save_replayed_receipts(cluster_directory, public_key, later_receipts)
             if allows_running_original:
                 mark_trial_receipts(cluster_directory, report.version)
     return report
