@@ -44,3 +44,5 @@ A lead is a suspicion that no script has shown. The source is the area of the mo
 | `lease` | client-2, client-1's script, firmware-11's two rotations, variant-1 without fallback returns, the C return check, and change times on FAT or after a power cut | Not retested |
 | `pilot` | admin-4, and reading-7's metric and alert | Read, not run |
 | `pilot` | recheck-3's crossover within a period, `simulate` under a memory limit, and large rollbacks that are automatic or meet a device with a policy | Not tried |
+| `repeat` | Two scrapes immediately after SIGSTOP of a storage-only replica showed `storage_ready` 1 | Open. Not checked for a cache or a child process |
+| `repeat` | The double block rotation of firmware-11, the C return check, and a live Prometheus | Not tried |
