@@ -46,3 +46,7 @@ A lead is a suspicion that no script has shown. The source is the area of the mo
 | `pilot` | recheck-3's crossover within a period, `simulate` under a memory limit, and large rollbacks that are automatic or meet a device with a policy | Not tried |
 | `repeat` | Two scrapes immediately after SIGSTOP of a storage-only replica showed `storage_ready` 1 | Open. Not checked for a cache or a child process |
 | `repeat` | The double block rotation of firmware-11, the C return check, and a live Prometheus | Not tried |
+| `window` | bound-4's `_exclude_filtered_rows` may lower the bound below `random_slot_bound` in a surge | By reading; not reproduced |
+| `window` | Wrong keys share the queue of 256 with unknown IDs, and may displace new enrolments | By reading; not reproduced |
+| `bound` | In the tests' harness, a 70% takeover got no rollback on four of six new seeds | The same on 9e9070a. Not tried on a cluster |
+| Tests | `test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_large_scale` once got `SUPERSEDED` | Repeated in 9 of 9 runs with four clusters on two cores. Its rounds of 1 s then lack their four rows, and pause as they should |
