@@ -12,3 +12,6 @@ replicas take over the members that they now hold.
 **Test.** `tests/cluster/test_membership.py`, `test_swapped_volumes_lose_no_voter`. One attempt of the tester's script kept three voters.
 
 **Cost.** Three replicas with two swapped volumes serve nothing until an operator swaps them back.
+
+**Later.** That test failed twice in one CI run: `find_defect` reported an empty directory before the recorded defect, so the status did not name the
+owner of the volume. The recorded defect now comes first.

@@ -52,10 +52,10 @@ def merge_progress(reports: Sequence[ReplicaReport]) -> dict[str, RaftProgress]:
 
 def find_defect(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
     """Return why the stopped member's directory must not vote, or an empty string."""
-    if own.position is None:
-        return "the etcd directory is empty"
     if own.marker.defect:
         return own.marker.defect
+    if own.position is None:
+        return "the etcd directory is empty"
     recorded = merge_progress([own, *peers])[own.name]
     if recorded != RaftProgress(own.position.term, own.position.commit_index):
         return (
