@@ -1,6 +1,5 @@
 """Acting on a real building, one step at a time, and turning its episodes into gradients."""
 
-import logging
 import math
 from collections import Counter
 from typing import NamedTuple
@@ -8,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
+from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
@@ -26,7 +26,7 @@ _MAX_FAULTY_STEP_FRACTION = 0.1
 """With more `FAULTY` steps, an episode's return is partly that of the fallback."""
 _POLICY_ACTIVITIES = {DeviceActivity.LATEST_VERSION, DeviceActivity.OLDER_VERSION}
 
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 class _Step(NamedTuple):

@@ -1,6 +1,5 @@
 """A building's controller: it logs, fits its own model, trains on that model and checks versions on it."""
 
-import logging
 import math
 from dataclasses import replace
 from pathlib import Path
@@ -10,6 +9,7 @@ import numpy as np
 
 from fleetgrad.agent.building_log import DayLog
 from fleetgrad.agent.control_state import ControlState
+from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
 from fleetgrad.agent.sources import Gradient, TaskSource
@@ -59,7 +59,7 @@ _MAX_FORECAST_ERROR = 20.0  # K from the measured outdoor temperature
 _RECOVERABLE_FAULTS = (DeviceFault.INVALID_PLAN, DeviceFault.STORAGE)
 """A policy still acts under these, if the day's plan could be completed."""
 
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 class _CheckResult(NamedTuple):

@@ -1,6 +1,5 @@
 """A controller's durable state: its latest days, last call and best version. No disk failure raises."""
 
-import logging
 import math
 import threading
 from base64 import b64decode, b64encode
@@ -9,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from fleetgrad.agent.control_state import ControlState
+from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.persistence import read_server_public_key
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document, FileStore
@@ -25,7 +25,7 @@ from fleetgrad.protocol.messages import DeviceFault
 _WRITE_TIMEOUT_SECONDS = 10.0
 
 Value = TypeVar("Value")
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 def _get_file_name(sequence: int) -> str:

@@ -1,6 +1,5 @@
 """Calls into the firmware's source and listener. Their failures must not keep the agent from a stop."""
 
-import logging
 import queue
 import threading
 from collections import deque
@@ -8,13 +7,14 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.loggers import get_logger
 
 Result = TypeVar("Result")
 
 _CLOSE_TIMEOUT_SECONDS = 10.0
 _REQUIRED_METHOD_NAMES = {"record_outcome", "record_permission"}
 
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 class CallbackGuard:

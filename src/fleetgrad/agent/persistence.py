@@ -8,7 +8,6 @@ lease              exists while the session's lease time is valid, so that a sto
 A failed write is logged and repeated later. It never keeps the agent from receiving a stop.
 """
 
-import logging
 import math
 from base64 import b64decode, b64encode
 from collections.abc import Callable
@@ -17,6 +16,7 @@ from dataclasses import astuple, replace
 from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.lease import Lease
+from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.store import Document, FileStore, StateStore
@@ -32,7 +32,7 @@ _MIN_SAVE_INTERVAL_SECONDS, _SAVE_INTERVAL_UPTIME_SHARE = 30.0, 1 / 128
 """While a restored lease is not renewed, more frequent saves limit what a further restart costs."""
 _MAX_SAVE_DELAY_SECONDS = 5.0
 
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 def read_server_public_key(store: StateStore) -> bytes:

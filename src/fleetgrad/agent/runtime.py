@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import logging
 import os
 import threading
 import time
@@ -19,6 +18,7 @@ from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET, Agent, GradientRequest
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.sources import GradientSource
 from fleetgrad.agent.store import MonitoredFileStore
@@ -47,7 +47,7 @@ _ADVICE = {
     RefusalReason.REVOKED: "the device is revoked",
 }
 
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 class AgentRuntime:

@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import logging
 import queue
 import selectors
 import socket
@@ -23,6 +22,7 @@ from fleetgrad.agent.channel import (
 )
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
+from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.route import Endpoint, Route
 from fleetgrad.agent.undelivered import Undelivered, open_udp_socket, read_undelivered
 from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
@@ -34,7 +34,7 @@ _FIRST_RETRANSMISSION_SECONDS = 6.0
 _RETRANSMITTED_HEADER_SIZE = 240
 _MAX_RESPONSE_SIZE = MAX_PARTS_PER_REQUEST * (2 + MAX_DATAGRAM_SIZE)
 
-logger = logging.getLogger(__name__)
+logger = get_logger(__name__)
 
 
 class Transport(Protocol):

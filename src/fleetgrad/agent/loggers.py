@@ -1,0 +1,64 @@
+"""Loggers whose handlers cannot block the control loop, or keep the agent's thread from a stop."""
+
+import contextlib
+import logging
+import os
+import threading
+from collections import deque
+
+_HANDLER_TIMEOUT_SECONDS = 0.25
+_MAX_PENDING_RECORD_COUNT = 1000
+
+
+class _RecordDispatcher(logging.Filter):
+    """Handles records in order in a daemon thread, which runs only while some are pending.
+
+    Unlike a `QueueHandler`, it leaves the firmware's handlers, filters and propagation as they are.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._reset_state()
+        os.register_at_fork(after_in_child=self._reset_state)
+
+    def _reset_state(self) -> None:
+        self._lock = threading.RLock()  # a signal handler may log
+        self._records: deque[logging.LogRecord] = deque(maxlen=_MAX_PENDING_RECORD_COUNT)
+        self._thread: threading.Thread | None = None
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        """Queue `record`, and wait for it if it is the only one, so that an exit right after it keeps it."""
+        if threading.current_thread() is self._thread:
+            return True
+        with contextlib.suppress(RuntimeError):  # if no thread can start, the next record tries again
+            with self._lock:
+                self._records.append(record)
+                if self._thread and self._thread.is_alive():
+                    return False
+                self._thread = thread = threading.Thread(target=self._handle_records, name="log", daemon=True)
+                thread.start()
+            thread.join(_HANDLER_TIMEOUT_SECONDS)
+        return False
+
+    def _take_record(self) -> logging.LogRecord | None:
+        with self._lock:
+            if self._records:
+                return self._records.popleft()
+            self._thread = None
+            return None
+
+    def _handle_records(self) -> None:
+        while record := self._take_record():
+            try:
+                logging.getLogger(record.name).handle(record)
+            except Exception:  # `FileHandler` raises if it cannot open its file
+                logging.Handler().handleError(record)
+
+
+_DISPATCHER = _RecordDispatcher()
+
+
+def get_logger(name: str) -> logging.Logger:
+    logger = logging.getLogger(name)
+    logger.addFilter(_DISPATCHER)
+    return logger
