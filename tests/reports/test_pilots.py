@@ -272,3 +272,38 @@ def test_small_label_that_is_raised_to_one_makes_the_report_unreliable():
     pilot.label_devices(4.1, np.flatnonzero(~pilot.is_acting[:, -1])[:4], type="shop")
     pilot.set_share(4.1, 1, type="shop")
     assert not pilot.create_report().metrics["energy_kwh"].is_reliable
+
+
+def create_shedding_pilot(off_kwh, shed_share, count=DEVICE_COUNT):
+    """Return a pilot whose loads are shed in three hours and rebound, and its true effect on daily energy."""
+    pilot, event_hours = start_pilot(count=count), 24 * np.array([5, 8, 11]) + 16
+    pilot.control_kw, pilot.effect_kw = pilot.rng.uniform(1.99, 2.01, pilot.control_kw.shape), 0
+    is_acting = pilot.is_acting[:, -1]
+    rows = np.flatnonzero(is_acting)[: round(shed_share * is_acting.sum()), None]
+    pilot.control_kw[rows, event_hours] = off_kwh
+    pilot.control_kw[rows, event_hours + 1] += 1.2
+    return pilot, 3 * (1.2 - 2) / 10 * len(rows) / is_acting.sum()
+
+
+@pytest.mark.parametrize(("shed_share", "count"), [(0.4, 300), (1, 300), (0.25, 40)])
+def test_interval_covers_shed_loads_that_resemble_meter_outages(shed_share, count):
+    pilot, expected_kwh = create_shedding_pilot(0, shed_share, count)
+    difference = pilot.create_report().metrics["energy_kwh"].difference
+    assert difference.low < expected_kwh < difference.high
+
+
+@pytest.mark.parametrize("shed_share", [0.4, 1])
+@pytest.mark.parametrize(("off_kwh", "is_reliable"), [(0, False), (np.nan, False), (0.001, True)])
+def test_gaps_of_one_arm_are_unreliable(shed_share, off_kwh, is_reliable):
+    report = create_shedding_pilot(off_kwh, shed_share)[0].create_report()
+    assert {effect.is_reliable for effect in report.metrics.values()} == {is_reliable}
+
+
+@pytest.mark.slow
+def test_random_gaps_are_rarely_unreliable():
+    unreliable_count = 0
+    for seed in range(100):
+        pilot = start_pilot(seed=seed)
+        pilot.control_kw[pilot.rng.random(pilot.control_kw.shape) < 0.02] = np.nan
+        unreliable_count += not pilot.create_report().metrics["energy_kwh"].is_reliable
+    assert unreliable_count <= 3

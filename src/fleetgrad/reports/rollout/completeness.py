@@ -8,7 +8,7 @@ from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import Experiment
 from fleetgrad.reports.rollout.estimates import include_interval
-from fleetgrad.reports.rollout.randomization import is_selection_balanced
+from fleetgrad.reports.rollout.randomization import find_unbalanced_selection, is_selection_balanced
 from fleetgrad.reports.rollout.readings import MeterReadings
 from fleetgrad.reports.statistics import Estimate
 
@@ -51,11 +51,34 @@ class Crossover:
         return "control devices that acted use enough energy to hide a part of the effect, or to reverse it"
 
 
+def _mark_period(readings: MeterReadings, experiment: Experiment) -> BoolArray:
+    starts = readings.starts
+    return (starts >= experiment.start) & (starts + readings.interval_seconds <= experiment.end)
+
+
+def describe_unbalanced_gaps(readings: MeterReadings, experiment: Experiment) -> str:
+    """Return why the period's missing readings may depend on the policy, or an empty string."""
+    is_missing = np.isnan(readings.energy_kwh)[experiment.meter_indexes][
+        :, _mark_period(readings, experiment)
+    ]
+    gap_counts = is_missing.sum(axis=1)
+    is_screened = np.isin(experiment.meter_indexes, list(readings.implausible_kwh)) & (gap_counts > 0)
+    # The gaps that a policy causes need not be simultaneous.
+    for selections in (is_missing, np.column_stack([gap_counts > np.median(gap_counts), is_screened])):
+        index = find_unbalanced_selection(selections, experiment.is_acting, experiment.fractions)
+        if index is not None:
+            arms = (experiment.is_acting, ~experiment.is_acting)
+            acting, control = (f"{selections[arm, index].sum()} of {arm.sum()}" for arm in arms)
+            return (
+                f"{acting} acting and {control} control meters have similar gaps or implausible readings. "
+                "Chance does not explain that, so the gaps may hide what the policy did"
+            )
+    return ""
+
+
 def select_intervals(readings: MeterReadings, experiment: Experiment) -> IntArray:
     """Return the period's intervals in which at least half of each arm's meters have a reading."""
-    starts = readings.starts
-    is_selected = (starts >= experiment.start) & (starts + readings.interval_seconds <= experiment.end)
-    is_missing = np.isnan(readings.energy_kwh)
+    is_selected, is_missing = _mark_period(readings, experiment), np.isnan(readings.energy_kwh)
     for is_member in (experiment.is_acting, ~experiment.is_acting):
         is_selected &= 2 * is_missing[experiment.meter_indexes[is_member]].sum(axis=0) <= is_member.sum()
     if not is_selected.any():

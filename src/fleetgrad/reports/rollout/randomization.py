@@ -7,6 +7,7 @@ variance, but those of both arms together do.
 from itertools import chain
 
 import numpy as np
+from scipy.special import gammaln, softmax
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 
@@ -14,6 +15,7 @@ _BATCH_COUNT, _BATCH_SIZE = 27, 37
 """With the actual assignment there are 1,000, so that 2.5% of them is a whole number."""
 _TAIL_PROBABILITIES = (0.025, 0.975)
 _MAX_PROPORTIONAL_FACTOR = 4
+_MIN_TESTED_DEVIATIONS = 2.5
 _BALANCE_DRAW_COUNT = 4000
 BALANCE_TAIL_PROBABILITY = 0.0025
 
@@ -82,10 +84,45 @@ def compute_tail_probability(acting_count: int, fractions: FloatArray) -> float:
     return _compute_smaller_tail(counts.sum(axis=1), acting_count)
 
 
-def is_selection_balanced(is_selected: BoolArray, is_acting: BoolArray, fractions: FloatArray) -> bool:
-    """Whether chance explains how many of the selected devices act, by a stratified Fisher test at 0.5%."""
-    rng, counts = np.random.default_rng(0), np.zeros(_BALANCE_DRAW_COUNT, np.int64)
-    for fraction in np.unique(fractions):
-        arms, selected_count = is_acting[fractions == fraction], is_selected[fractions == fraction].sum()
-        counts += rng.hypergeometric(arms.sum(), (~arms).sum(), selected_count, _BALANCE_DRAW_COUNT)
-    return _compute_smaller_tail(counts, int((is_selected & is_acting).sum())) > BALANCE_TAIL_PROBABILITY
+def _compute_count_probabilities(is_acting: BoolArray, selected_count: int) -> FloatArray:
+    """Return the hypergeometric probabilities that 0 to `selected_count` of as many random devices act."""
+    acting_counts, control_counts = np.arange(selected_count + 1), np.arange(selected_count, -1, -1)
+    cells = [
+        acting_counts,
+        control_counts,
+        is_acting.sum() - acting_counts,
+        (~is_acting).sum() - control_counts,
+    ]
+    return np.asarray(softmax(-gammaln(np.add(cells, 1)).sum(axis=0)))
+
+
+def is_selection_balanced(
+    is_selected: BoolArray, is_acting: BoolArray, fractions: FloatArray, test_count: int = 1
+) -> bool:
+    """Whether chance explains how many of the selected devices act, by a stratified Fisher test at 0.5%.
+
+    The selection may be the least balanced one of `test_count`.
+    """
+    probabilities = np.ones(1)
+    for is_member in fractions == np.unique(fractions)[:, None]:
+        stratum = _compute_count_probabilities(is_acting[is_member], int(is_selected[is_member].sum()))
+        probabilities = np.convolve(probabilities, stratum)
+    count = np.count_nonzero(is_selected & is_acting)
+    tail_probability = min(probabilities[: count + 1].sum(), probabilities[count:].sum())
+    return bool(tail_probability * test_count > BALANCE_TAIL_PROBABILITY)
+
+
+def find_unbalanced_selection(
+    selections: BoolArray, is_acting: BoolArray, fractions: FloatArray
+) -> int | None:
+    """Return the index of a column of `selections` whose acting devices chance does not explain, if any."""
+    excesses, variances = np.zeros((2, selections.shape[1]))
+    for is_member in fractions == np.unique(fractions)[:, None]:
+        counts, share = selections[is_member].sum(axis=0), is_acting[is_member].mean()
+        excesses += selections[is_member & is_acting].sum(axis=0) - share * counts
+        variances += share * (1 - share) * counts * (1 - counts / is_member.sum())
+    columns = np.flatnonzero(variances)
+    for index in columns[excesses[columns] ** 2 > _MIN_TESTED_DEVIATIONS**2 * variances[columns]].tolist():
+        if not is_selection_balanced(selections[:, index], is_acting, fractions, len(columns)):
+            return int(index)
+    return None

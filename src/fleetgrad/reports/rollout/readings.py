@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
 from fleetgrad.errors import InputError
 
@@ -47,6 +47,14 @@ class MeterReadings:
     """Net import, with shape (meters, intervals). NaN marks a missing reading."""
     implausible_kwh: dict[int, FloatArray] = field(default_factory=dict)
     """The readings that were replaced with NaN, by meter index."""
+    ambiguous_readings: dict[int, tuple[IntArray, FloatArray]] = field(default_factory=dict)
+    """The (interval indexes, kWh) of those that could also be a shed load and its rebound."""
+
+    def include_ambiguous_readings(self) -> "MeterReadings":
+        energies = self.energy_kwh.copy()
+        for meter_index, (interval_indexes, values) in self.ambiguous_readings.items():
+            energies[meter_index, interval_indexes] = values
+        return replace(self, energy_kwh=energies, ambiguous_readings={})
 
     def find_period(self) -> tuple[float, float]:
         """Return the start and the end of the readings, without stray ones."""
@@ -177,6 +185,7 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     docs/savings.md lists the rules. None depends on a meter's arm.
     """
     energies, implausible_kwh = readings.energy_kwh, dict(readings.implausible_kwh)
+    ambiguous_readings = {}
     maxima, minima = np.fmax.reduce(energies, axis=1), np.fmin.reduce(energies, axis=1)
     _refuse_registers(readings, maxima)
     has_isolated_readings = _find_meters_with_isolated_readings(readings, is_present := ~np.isnan(energies))
@@ -196,13 +205,15 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
         if has_isolated_readings[meter_index]:
             is_implausible |= _find_longer_intervals(readings, meter_index, is_present[meter_index])
         is_implausible |= values.max(where=~is_implausible, initial=0) > fleet_limit
-        starts = readings.starts[is_present[meter_index]][~is_implausible]
-        is_implausible[~is_implausible] = _find_dropouts(
-            starts, values[~is_implausible], readings.interval_seconds
-        )
+        indexes, remaining = np.flatnonzero(is_present[meter_index])[~is_implausible], values[~is_implausible]
+        is_dropout = _find_dropouts(readings.starts[indexes], remaining, readings.interval_seconds)
+        is_implausible[~is_implausible] = is_dropout
+        is_ambiguous = is_dropout & ((remaining == 0) | np.append(False, remaining[:-1] == 0))
+        if is_ambiguous.any():
+            ambiguous_readings[meter_index] = indexes[is_ambiguous], remaining[is_ambiguous]
         if is_implausible.any():
             implausible_kwh[meter_index] = np.append(
                 values[is_implausible], implausible_kwh.get(meter_index, [])
             )
             energies[meter_index, is_present[meter_index]] = np.where(is_implausible, np.nan, values)
-    return replace(readings, implausible_kwh=implausible_kwh)
+    return replace(readings, implausible_kwh=implausible_kwh, ambiguous_readings=ambiguous_readings)

@@ -16,6 +16,7 @@ from fleetgrad.reports.rollout.calendars import CommittedCalendar, resample_cale
 from fleetgrad.reports.rollout.completeness import (
     ArmExclusions,
     CompleteMeters,
+    describe_unbalanced_gaps,
     find_omitted_intervals,
     select_intervals,
 )
@@ -152,6 +153,7 @@ def compare_arms(
     effects = dict(zip([*columns, "fleet_peak_kw"], results, strict=True))
 
     metrics, names_by_problem = {}, defaultdict(list)
+    gap_problem = describe_unbalanced_gaps(readings, experiment)
     for name in (*metric_weights, "fleet_peak_kw"):
         effect, outcomes = effects[name]
         crossover = meters.measure_crossover(outcomes)
@@ -160,6 +162,7 @@ def compare_arms(
             meters.describe_imbalance(~np.isnan(outcomes))
             or meters.describe_dilution()
             or crossover.describe_problem(effect.difference)
+            or gap_problem
         )
         if problem := problem or ("" if name == "event_kw" else coverage_problem):
             names_by_problem[problem].append(name)
@@ -189,22 +192,54 @@ def compare_arms(
     )
 
 
-def _include_reference(report: RolloutReport, reference: RolloutReport, factor: float) -> RolloutReport:
-    """Widen each difference to include that of `reference`, whose dilution `factor` corrects."""
+def _include_reference(
+    report: RolloutReport, reference: RolloutReport, omitted_data: str, factor: float = 1
+) -> RolloutReport:
+    """Widen each difference to include that of `reference`, whose dilution `factor` corrects.
+
+    `omitted_data` describes what only `reference` uses.
+    """
 
     def widen_effect(effect: Effect, other: Effect) -> Effect:
         return replace(effect, difference=include_interval(effect.difference, other.difference, factor))
 
-    metrics = {name: widen_effect(effect, reference.metrics[name]) for name, effect in report.metrics.items()}
+    metrics = {
+        name: widen_effect(effect, reference.metrics.get(name, effect))
+        for name, effect in report.metrics.items()
+    }
     pairs = zip(report.hourly_kw, reference.hourly_kw, strict=True)
     hourly_kw = [effect and other and widen_effect(effect, other) for effect, other in pairs]
     warnings = [
-        f"{name} is {effect.describe_direction()} only without the meters that were excluded or got another "
-        "share. The policy can have influenced which those are, so the interval allows for them"
+        f"{name} is {effect.describe_direction()} only without {omitted_data}. "
+        "The policy can have influenced which those are, so the interval allows for them"
         for name, effect in report.metrics.items()
         if effect.describe_direction() != metrics[name].describe_direction()
     ]
     return replace(report, metrics=metrics, hourly_kw=hourly_kw, warnings=report.warnings + warnings)
+
+
+def _compare_period(
+    readings: MeterReadings, experiment: Experiment, time_zone: tzinfo, calendars: list[CommittedCalendar]
+) -> RolloutReport:
+    intervals = select_intervals(readings, experiment)
+    prices, event_fractions, warnings = resample_calendars(
+        calendars, readings.starts[intervals], readings.interval_seconds
+    )
+    if event_fractions is not None and (count := np.count_nonzero(event_fractions % 1)):
+        warnings.append(f"event_kw leaves out the {count} intervals in which an event starts or ends")
+    is_event = None if event_fractions is None else event_fractions == 1
+    report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
+    if reference := experiment.reference:
+        reference_report = compare_arms(readings, reference, intervals, time_zone, prices, is_event)
+        factor = compute_compliance(experiment) / compute_compliance(reference)
+        omitted_data = "the meters that were excluded or got another share"
+        report = _include_reference(report, reference_report, omitted_data, factor)
+    if prices is None:
+        warnings.append(
+            f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "
+            "pass a --scenario whose calendar has the tariff and events of these days"
+        )
+    return replace(report, warnings=report.warnings + warnings)
 
 
 def create_report(
@@ -217,22 +252,10 @@ def create_report(
 ) -> RolloutReport:
     """Compare the arms with the calendar's prices and events in each of the meters' own intervals."""
     experiment = remove_unmatched_meters(readings, experiment.trim_to_days(time_zone))
-    intervals = select_intervals(readings, experiment)
     current_calendars = [CommittedCalendar(config, calendar, np.inf)] if config and calendar else []
-    prices, event_fractions, warnings = resample_calendars(
-        [*earlier_calendars, *current_calendars], readings.starts[intervals], readings.interval_seconds
-    )
-    if event_fractions is not None and (count := np.count_nonzero(event_fractions % 1)):
-        warnings.append(f"event_kw leaves out the {count} intervals in which an event starts or ends")
-    is_event = None if event_fractions is None else event_fractions == 1
-    report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
-    if reference := experiment.reference:
-        reference_report = compare_arms(readings, reference, intervals, time_zone, prices, is_event)
-        factor = compute_compliance(experiment) / compute_compliance(reference)
-        report = _include_reference(report, reference_report, factor)
-    if prices is None:
-        warnings.append(
-            f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "
-            "pass a --scenario whose calendar has the tariff and events of these days"
-        )
-    return replace(report, warnings=report.warnings + warnings)
+    calendars = [*earlier_calendars, *current_calendars]
+    report = _compare_period(readings, experiment, time_zone, calendars)
+    if not readings.ambiguous_readings:
+        return report
+    alternative = _compare_period(readings.include_ambiguous_readings(), experiment, time_zone, calendars)
+    return _include_reference(report, alternative, "the zeros and later peaks that count as meter outages")
