@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Rollback, Step
 from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES
+from fleetgrad.learning.optimizer.state import restore_optimizer_state
 from fleetgrad.policy.update_codec import encode_update
 
 RESTORE_REASON = "restore from backup"
@@ -39,7 +40,10 @@ def _create_complete_rollback(
 
 
 def create_restore(
-    committed: CommittedState, unix_time: float, source_version: int | None = None
+    committed: CommittedState,
+    unix_time: float,
+    source_version: int | None = None,
+    optimizer_state: bytes = b"",
 ) -> Rollback:
     """Return the entry body that starts a new epoch after a restore from backup.
 
@@ -48,4 +52,6 @@ def create_restore(
     The entry never passes through etcd, so it has no size limit.
     """
     source_version = committed.state.version if source_version is None else source_version
-    return _create_complete_rollback(committed, source_version, RESTORE_REASON, int(unix_time * 1000))
+    body = _create_complete_rollback(committed, source_version, RESTORE_REASON, int(unix_time * 1000))
+    restored_state = restore_optimizer_state(optimizer_state, committed.state.version, body.step.version)
+    return replace(body, step=replace(body.step, optimizer_state=restored_state))

@@ -130,9 +130,12 @@ def restore_backup(
                     _check_environment_is_trusted(archive, trusted_environment_name)
                 if isinstance(planned_body := create_planned_entry(archive), Rollback):
                     # The entry of the restore would count as the rollback that this plan lacks.
-                    default_version = planned_body.source_version
+                    source_version, optimizer_state = (
+                        planned_body.source_version,
+                        planned_body.step.optimizer_state,
+                    )
                 else:
-                    default_version = backup_version
+                    source_version, optimizer_state = backup_version, archive.state.optimizer_state
                 later_receipts = select_later_receipts(archive, files.receipts)
                 replay = replay_receipts(archive, files, now)
                 if replay.failures and not skips_failed_receipts:
@@ -143,8 +146,9 @@ def restore_backup(
                 append_body(
                     archive, change_rollout(archive.state.rollout, 0.0, {}, False, RESTORE_REASON), now
                 )
-                source_version = default_version if replay.source_version is None else replay.source_version
-                append_body(archive, create_restore(archive, now, source_version), now)
+                if replay.source_version is not None:  # an operator's rollback resets the learner's baseline
+                    source_version, optimizer_state = replay.source_version, b""
+                append_body(archive, create_restore(archive, now, source_version, optimizer_state), now)
                 report = RestoreReport(
                     backup_version,
                     source_version,

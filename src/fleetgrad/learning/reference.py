@@ -37,7 +37,7 @@ class Reference:
         parent, first, trusted = map(
             context.history.get_coefficients, (version, state.first_version, state.trusted_version)
         )
-        anchors = list_anchors(context, state.first_version)
+        anchors = list_anchors(context, state.first_consecutive_version)
         self.parameters = simulator.get_parameters(parent)
         # These episodes serve several versions, so that the anchors' results are cached.
         episode_seed = int(np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63))
@@ -50,7 +50,7 @@ class Reference:
         gradient_calls = self._list_gradient_calls(self.parameters, self._batches)
         linearization_calls = gradient_calls[:_CORRECTIVE_BATCH_COUNT] if simulator.is_linearizable else []
         if not linearization_calls:  # if most agents used the previous version, its gradients are needed too
-            previous_parameters = self.get_parameters(max(version - 1, state.first_version))
+            previous_parameters = self.get_parameters(max(version - 1, state.first_consecutive_version))
             gradient_calls += self._list_gradient_calls(previous_parameters, self._corrective_batches)
         episode_calls = [*product([parent, *anchors], [episode_seed]), *check_calls]
         simulator.prefetch_results(

@@ -42,7 +42,7 @@ class VersionCheck(NamedTuple):
         return self.loss_ratio > _SAFE_LOSS_RATIO
 
     def requires_rollback(self, version: int) -> bool:
-        age = version - self.state.safe_version
+        age = self.state.compute_safe_age(version)
         max_ratio = _PERSISTENT_LOSS_RATIO if age >= _PERSISTENT_LOSS_VERSIONS else 1
         return self.loss_ratio > max_ratio and age >= RECOVERY_VERSIONS
 
