@@ -12,3 +12,8 @@ The adversary bound and the choice of the trusted version changed seeded runs. T
 No run had a rollback. `chosen_slots` paused 21 of 120 rounds, and the honest runs one. The 32 checked homes realized 0.56 of the honest gain, which is too small a sample to rely on.
 
 **Not measured.** The graded attacks on `homes`, which were the strongest there; July; and six hours. The fixes of bound-1, bound-3 and bound-4 followed, and changed seeded runs again.
+
+## Six hours
+
+On commit `bc55108`, six hours on seed 8802 left 0.986 on `year.toml` under `graded_minority` (0.953 at its lowest from hour 1), and 0.981 on `homes.toml` under `graded_discomfort`.
+`chosen_slots` left 0.995, and paused 61 rounds. The honest gains were 1.982 and 1.224. No run had a rollback.
