@@ -4,10 +4,10 @@ A small arm often lacks the fleet's few large meters. Its own readings then show
 variance, but those of both arms together do.
 """
 
+import math
 from itertools import chain
 
 import numpy as np
-from scipy.special import gammaln, softmax
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 
@@ -93,7 +93,10 @@ def _compute_count_probabilities(is_acting: BoolArray, selected_count: int) -> F
         is_acting.sum() - acting_counts,
         (~is_acting).sum() - control_counts,
     ]
-    return np.asarray(softmax(-gammaln(np.add(cells, 1)).sum(axis=0)))
+    # The rollout commands import this module, and must not load SciPy's BLAS under a memory limit.
+    log_weights = -np.vectorize(math.lgamma)(np.add(cells, 1)).sum(axis=0)
+    weights = np.exp(log_weights - log_weights.max())
+    return np.asarray(weights / weights.sum())
 
 
 def is_selection_balanced(
