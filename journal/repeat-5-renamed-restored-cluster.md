@@ -7,10 +7,13 @@ the original's `--receipts`, exited with 0 and undid both.
 
 **Fix.** With `--receipts`, they fail the restore unless they only repeat an enrolment. The tester's script passes.
 
-**Open.** Without `--receipts`, they are still ignored. Commit e071c45 refused for every such directory, and so also refused the documented restore of a
-lost machine's backup beside an earlier restore. Applying them unasked is unsafe, since that cluster may have been a test.
+Without `--receipts`, the restore applies the user's copies of all receipts written at the path that took the backup
+([variant-4](variant-4-copy-passes-for-moved-receipts.md)), as it would have before the rename.
 
-**Test.** tests/server/test_receipts.py::test_receipts_directories_must_include_a_renamed_restored_cluster, and the expected failure in
-tests/known_issues/test_renamed_restored_cluster.py
+**Failed attempt.** Commit e071c45 refused for every such directory, and so also refused the documented restore of a lost machine's backup beside an earlier restore.
 
-**Cost.** If the original has moved, a restore with `--receipts` also names a test cluster that lies beside it and has changes.
+**Test.** tests/server/test_receipts.py::test_receipts_directories_must_include_a_renamed_restored_cluster, and
+tests/server/test_chained_restores.py::test_restore_without_receipts_keeps_the_changes_of_a_moved_or_deleted_directory
+
+**Cost.** If the original has moved, a restore with `--receipts` also names a test cluster that has changes. The changes of a test cluster at the original's
+path apply even after its deletion. `--allow-running-original` prevents both. A restored cluster's receipts from another path must still be passed.

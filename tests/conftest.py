@@ -19,6 +19,14 @@ def pytest_collection_finish():
     gc.set_threshold(20_000)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_state_directory(tmp_path_factory):
+    """Keep receipts out of the user's home. Tests share the directory, as each cluster has its own key."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 def cache_by_arrays(function, list_arrays):
     """Call `function` once for each distinct result of `list_arrays`, which takes the same arguments."""
     results = {}

@@ -92,12 +92,12 @@ class ArchiveCluster:
             self.archive.connection.backup(connection)
         return directory
 
-    def restore_backup(self, backup_directory, *options, operators=(0, 1)):
+    def restore_backup(self, backup_directory, *options, operators=(0, 1), directory=None):
         """Continue as the restored cluster. Restores are a minute apart, as starting a cluster takes time."""
         self._restore_count += 1
         clock = SimpleNamespace(time=lambda: time.time() + 60 * self._restore_count)
         self._monkeypatch.setattr(restore, "time", clock)
-        directory = self.root / f"restored-{self._restore_count}"
+        directory = directory or self.root / f"restored-{self._restore_count}"
         receipts = [text for index in operators for text in ("--receipts", self.operators[index])]
         report = run_command(directory, "backup", "restore", backup_directory, *receipts, *options)
         self._open_cluster(directory)

@@ -175,6 +175,7 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
     shutil.move(original / "administrator", tmp_path / "laptop")
     report = run_command(tmp_path / "explicit", *restore, "--receipts", tmp_path / "laptop")
     assert report["reapplied_revocation_count"] == 1
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-machine"))
     report = run_command(tmp_path / "incomplete", *restore)
     assert (
         f"revocations after {report['backup_time']} (no receipts were found) are undone" in report["warning"]

@@ -1,45 +1,33 @@
 """Repeating the receipted changes that a backup lacks."""
 
-import contextlib
-import glob
-import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
-from fleetgrad.config.replica import ClusterLayout, load_administrator_config
 from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout, get_exclusion_labels
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.deployment.backup import BackupSource
 from fleetgrad.deployment.missed_receipts import find_missed_changes
+from fleetgrad.deployment.receipt_collection import (
+    ReceiptFiles,
+    remove_trial_receipts,
+)
 from fleetgrad.deployment.receipt_order import find_rollback_source, order_receipts
-from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin.changes.devices import convert_record, is_simulated_name
 from fleetgrad.server.admin.changes.writes import create_revocation
-from fleetgrad.server.admin.client.receipts import RECEIPTS_DIRECTORY, Receipt, read_receipts
+from fleetgrad.server.admin.client.receipts import Receipt
 from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
-from fleetgrad.server.files import write_file_durably
-from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE
 from fleetgrad.storage.archive import Archive
 
 _Value = TypeVar("_Value")
 
 _MAX_LISTED_CHANGE_COUNT = 20
-_TRIAL_FILE = "trial"
-"""Beside the receipts of a cluster that tests a backup. It has the first version of that cluster."""
-
-
-class ReceiptFiles(NamedTuple):
-    receipts: dict[Path, Receipt]
-    failures: list[str]
 
 
 class Replay(NamedTuple):
@@ -53,118 +41,6 @@ class Replay(NamedTuple):
 
 def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
     archive.append_entries([create_entry(archive.state, body, unix_time)])
-
-
-def _list_renamed_directories(source: BackupSource) -> list[Path]:
-    """If the source's directory is missing or another cluster's, return paths with one other component."""
-    path = Path(source.receipts_directory)
-    with contextlib.suppress(InputError, OSError):
-        authority_path = load_administrator_config(path.parent).credentials_path / REPLICA_AUTHORITY_FILE
-        if authority_path.read_text() == source.replica_authority_pem:
-            return []
-    parts = [glob.escape(part) for part in path.parts[1:]]
-    patterns = ["/".join([*parts[:index], "*", *parts[index + 1 :]]) for index in range(len(parts) - 1)]
-    return sorted({match for pattern in patterns for match in Path(path.parts[0]).glob(pattern)})
-
-
-def _list_later_epochs(archive: Archive, receipts: dict[Path, Receipt]) -> list[list[Receipt]]:
-    files = _remove_trial_receipts(archive, ReceiptFiles(receipts, []))
-    return order_receipts(files.receipts.values(), archive.state)[1]
-
-
-def select_later_receipts(archive: Archive, receipts: dict[Path, Receipt]) -> dict[Path, Receipt]:
-    later_ids = {id(receipt) for epoch in _list_later_epochs(archive, receipts) for receipt in epoch}
-    return {path: receipt for path, receipt in receipts.items() if id(receipt) in later_ids}
-
-
-def _has_unread_changes(
-    archive: Archive,
-    receipts: dict[Path, Receipt],
-    read_items: dict[str, tuple[Path, Receipt]],
-    includes_restored_clusters: bool,
-) -> bool:
-    epochs = _list_later_epochs(archive, {p: r for p, r in receipts.items() if p.name not in read_items})
-    read_epochs = _list_later_epochs(archive, dict(read_items.values()))
-    devices = {d.name: d for epoch in read_epochs for receipt in epoch for d in receipt.enrolled_devices}
-    # A repeated enrolment has a receipt, but changes nothing.
-    return bool(epochs[0]) or any(
-        not receipt.enrolled_devices or any(devices.get(d.name) != d for d in receipt.enrolled_devices)
-        for epoch in (epochs[1:] if includes_restored_clusters else ())
-        for receipt in epoch
-    )
-
-
-def _get_replayed_file_name(public_key: bytes) -> str:
-    return f"replayed-receipts-{public_key[:8].hex()}"
-
-
-def save_replayed_receipts(cluster_directory: Path, public_key: bytes, receipts: dict[Path, Receipt]) -> None:
-    """Keep `receipts` with the restored cluster, whose own receipts presuppose them."""
-    if receipts:
-        directory = ClusterLayout(cluster_directory).administrator_config_path.parent
-        content = msgspec.msgpack.encode({path.name: receipt for path, receipt in receipts.items()})
-        write_file_durably(directory / _get_replayed_file_name(public_key), zlib.compress(content))
-
-
-def _read_replayed_receipts(archive: Archive, path: Path) -> ReceiptFiles:
-    try:
-        receipts = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=dict[str, Receipt])
-    except (FileNotFoundError, NotADirectoryError):
-        receipts = {}
-    except (OSError, ValueError, zlib.error) as error:
-        return ReceiptFiles({}, [f"cannot read the receipts in {path}: {error}"])
-    return ReceiptFiles(select_later_receipts(archive, {path / name: r for name, r in receipts.items()}), [])
-
-
-def collect_receipts(
-    archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
-) -> ReceiptFiles:
-    for directory in directories:
-        if not directory.is_dir():
-            raise InputError(f"receipts={directory} is not a directory")
-    source_paths = [path for path in ([Path(source.receipts_directory)] if source else []) if path.exists()]
-    results = [read_receipts(path, public_keys) for path in dict.fromkeys([*directories, *source_paths])]
-    unique_items = {path.name: (path, r) for receipts, _ in results for path, r in receipts.items()}
-    failures = [text for _, texts in results for text in texts]
-    # Without any directory, the report says that no receipt was found.
-    if directories and source and source.receipt_name and source.receipt_name not in unique_items:
-        failures.append(
-            f"the receipt {source.receipt_name} of {source.receipts_directory}, "
-            "which took the backup, is missing, and so may be later ones"
-        )
-    if source:
-        failures += [
-            f"{source.receipts_directory}, which took the backup, has changed, and {path} has later receipts"
-            for path in _list_renamed_directories(source)
-            if _has_unread_changes(
-                archive, read_receipts(path, public_keys)[0], unique_items, bool(directories)
-            )
-        ]
-        replayed_path = Path(source.receipts_directory).with_name(_get_replayed_file_name(public_keys[-1]))
-        replayed_files = _read_replayed_receipts(archive, replayed_path)
-        unique_items = {path.name: (path, r) for path, r in replayed_files.receipts.items()} | unique_items
-        failures += replayed_files.failures
-    return ReceiptFiles(dict(unique_items.values()), list(dict.fromkeys(failures)))
-
-
-def mark_trial_receipts(cluster_directory: Path, first_version: int) -> None:
-    directory = ClusterLayout(cluster_directory).administrator_config_path.with_name(RECEIPTS_DIRECTORY)
-    write_file_durably(directory / _TRIAL_FILE, first_version.to_bytes(8))
-
-
-def _remove_trial_receipts(archive: Archive, files: ReceiptFiles) -> ReceiptFiles:
-    """A trial has the server key of its original and higher versions, so its receipts would apply last."""
-    paths = sorted({path.with_name(_TRIAL_FILE) for path in files.receipts})
-    paths = [
-        path for path in paths if path.exists() and not archive.has_version(int.from_bytes(path.read_bytes()))
-    ]
-    failures = [
-        f"the receipts in {path.parent} are of a restore with --allow-running-original; "
-        f"delete {path} only if that cluster served the devices"
-        for path in paths
-    ]
-    receipts = {path: r for path, r in files.receipts.items() if path.with_name(_TRIAL_FILE) not in paths}
-    return ReceiptFiles(receipts, files.failures + failures)
 
 
 class _Replayer:
@@ -287,7 +163,8 @@ def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], 
     paths = {id(receipt): path for path, receipt in files.receipts.items()}
     descriptions = defaultdict[Path, list[str]](list)
     for receipt, description in changes:
-        descriptions[paths[id(receipt)]].append(description)
+        if (path := paths[id(receipt)]).name not in files.replayed_names:
+            descriptions[path].append(description)
     return [
         f"cannot apply change_count={len(texts)} of the receipt {path}, because {cause}: "
         + ", ".join(texts[:_MAX_LISTED_CHANGE_COUNT])
@@ -312,7 +189,7 @@ def _find_lost_groups(archive: Archive, epochs: Sequence[Sequence[Receipt]]) -> 
 
 def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> Replay:
     """Append the receipts that follow `archive`, in their original order and with their original times."""
-    files = _remove_trial_receipts(archive, files)
+    files = remove_trial_receipts(archive, files)
     earlier_receipts, epochs = order_receipts(files.receipts.values(), archive.state)
     missed_changes = list(find_missed_changes(archive, earlier_receipts))
     # A revocation is permanent, so it also applies out of order.

@@ -24,14 +24,8 @@ from fleetgrad.deployment.backup import (
 )
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.deployment.original_cluster import OriginalCluster
-from fleetgrad.deployment.receipt_replay import (
-    append_body,
-    collect_receipts,
-    mark_trial_receipts,
-    replay_receipts,
-    save_replayed_receipts,
-    select_later_receipts,
-)
+from fleetgrad.deployment.receipt_collection import collect_receipts, remove_trial_receipts, save_receipts
+from fleetgrad.deployment.receipt_replay import append_body, replay_receipts
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably
@@ -136,7 +130,7 @@ def restore_backup(
                     )
                 else:
                     source_version, optimizer_state = backup_version, archive.state.optimizer_state
-                later_receipts = select_later_receipts(archive, files.receipts)
+                receipts = remove_trial_receipts(archive, files).receipts
                 replay = replay_receipts(archive, files, now)
                 if replay.failures and not skips_failed_receipts:
                     raise InputError(
@@ -167,7 +161,5 @@ def restore_backup(
                 None if replaces_server_key else private_key,
                 earlier_public_keys=(*earlier_keys, public_key) if replaces_server_key else earlier_keys,
             )
-            save_replayed_receipts(cluster_directory, public_key, later_receipts)
-            if allows_running_original:
-                mark_trial_receipts(cluster_directory, report.version)
+            save_receipts(cluster_directory, public_key, report.version, receipts, allows_running_original)
     return report

@@ -1,11 +1,15 @@
 """The administrator's copy of each rollback, device change and rollout change, which outlives the cluster.
 
 A restore applies the receipts that are newer than its backup. They hold no credential.
+Each is also copied to the user's state directory, where a move of the cluster directory does not hide it.
 """
 
 import contextlib
+import glob
 import hashlib
+import logging
 import os
+import zlib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
@@ -16,9 +20,15 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.server.files import write_file_durably
 
 RECEIPTS_DIRECTORY = "receipts"
+TRIAL_FILE = "trial"
+"""Beside the receipts of a cluster that tests a backup. It has the first version of that cluster."""
+BUNDLE_PATTERN = "replayed-receipts-*"
+"""A bundle is one file beside a restored cluster's receipts directory, with the receipts its restore read."""
 _CHECKSUM_SIZE = 16
 _UNCHECKED_SUFFIX_LENGTH = 8
 """Before release 0.7.0, a file's stem ended with this many random characters instead of a checksum."""
+
+logger = logging.getLogger(__name__)
 
 
 class ReceiptWriteError(FleetgradError):
@@ -52,10 +62,56 @@ def _compute_checksum(content: bytes) -> str:
     return hashlib.blake2b(content, digest_size=_CHECKSUM_SIZE).hexdigest()
 
 
+def _get_copies_root(server_public_key: bytes) -> Path:
+    """Raises RuntimeError if the user has no home directory."""
+    state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
+    return state_directory / "fleetgrad" / "receipt-copies" / _get_cluster_prefix(server_public_key)
+
+
+def _hash_path(directory: Path) -> str:
+    return _compute_checksum(os.fsencode(os.path.abspath(directory)))
+
+
+def list_copy_directories(server_public_keys: Sequence[bytes], directory: Path | None = None) -> list[Path]:
+    """Return this user's copies of the receipts that were written in `directory`, by default in any."""
+    name = _hash_path(directory) if directory else "*"
+    try:
+        roots = [_get_copies_root(key) for key in server_public_keys]
+    except RuntimeError:
+        return []
+    return [root / match for root in roots for match in sorted(glob.glob(name, root_dir=root))]
+
+
+def _write_with_copy(path: Path, content: bytes, directory: Path, server_public_key: bytes) -> None:
+    """`directory` is the receipts directory. The copy is optional, since a service may have no home."""
+    write_file_durably(path, content)
+    if not (directory / TRIAL_FILE).exists():
+        try:
+            copy_directory = _get_copies_root(server_public_key) / _hash_path(directory)
+            write_file_durably(copy_directory / path.name, content)
+        except (OSError, RuntimeError) as error:
+            logger.warning("cannot copy %s (%s); set XDG_STATE_HOME to a writable directory", path, error)
+
+
 def write_receipt(directory: Path, server_public_key: bytes, receipt: Receipt) -> None:
     content = msgspec.msgpack.encode(receipt)
     name = f"{_get_cluster_prefix(server_public_key)}-{receipt.head_index}-{_compute_checksum(content)}"
-    write_file_durably(directory / f"{name}.msgpack", content)
+    _write_with_copy(directory / f"{name}.msgpack", content, directory, server_public_key)
+
+
+def write_bundle(
+    directory: Path, server_public_key: bytes, first_version: int, receipts: dict[Path, Receipt]
+) -> None:
+    """Save `receipts` beside the receipts `directory` of the cluster that starts at `first_version`."""
+    content = zlib.compress(msgspec.msgpack.encode({path.name: r for path, r in receipts.items()}))
+    name = BUNDLE_PATTERN.replace("*", f"{_get_cluster_prefix(server_public_key)}-version-{first_version}")
+    _write_with_copy(directory.with_name(name), content, directory, server_public_key)
+
+
+def parse_bundle_version(path: Path) -> int | None:
+    """Return the `first_version` of the bundle at `path`, or None if its name has none."""
+    text = path.name.partition("-version-")[2]
+    return int(text) if path.match(BUNDLE_PATTERN) and text.isdecimal() else None
 
 
 @contextlib.contextmanager
@@ -84,22 +140,35 @@ def _read_receipt(path: Path) -> Receipt:
     return msgspec.msgpack.decode(content, type=Receipt)
 
 
+def _read_bundle(path: Path) -> dict[Path, Receipt]:
+    receipts = msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=dict[str, Receipt])
+    return {path / name: receipt for name, receipt in receipts.items()}
+
+
 def read_receipts(
     directory: Path, server_public_keys: Sequence[bytes]
 ) -> tuple[dict[Path, Receipt], list[str]]:
-    """Return one cluster's receipts below `directory` by path, and a description of each failure."""
+    """Return one cluster's receipts below `directory` by path, and a description of each failure.
+
+    The path of a bundled receipt is that of its bundle, followed by its name.
+    """
     errors: list[OSError] = []
-    tree = os.walk(directory, onerror=errors.append, followlinks=True)
+    tree = os.walk(directory, onerror=errors.append, followlinks=True) if directory.exists() else ()
     paths = [Path(parent, name) for parent, _, names in tree for name in names]
+    if directory.name == RECEIPTS_DIRECTORY:
+        paths += directory.parent.glob(BUNDLE_PATTERN)
     failures = [f"cannot list the receipts in {error.filename}: {error.strerror}" for error in errors]
     failures += [f"{path} is not a directory" for path in paths if path.name == RECEIPTS_DIRECTORY]
     receipts = {}
     for path in paths:
+        is_bundle = path.match(BUNDLE_PATTERN) and not path.suffix
         try:
-            if path.match("*-*-*.msgpack"):
+            if is_bundle:
+                receipts.update(_read_bundle(path))
+            elif path.match("*-*-*.msgpack"):
                 receipts[path] = _read_receipt(path)
-        except (OSError, ValueError) as error:
-            failures.append(f"cannot read the receipt {path}: {error}")
+        except (OSError, ValueError, zlib.error) as error:
+            failures.append(f"cannot read the {'receipts in' if is_bundle else 'receipt'} {path}: {error}")
     prefixes = tuple(f"{_get_cluster_prefix(key)}-" for key in server_public_keys)
     own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(prefixes)}
     last_path = max(receipts, key=lambda path: (receipts[path].version, path in own_receipts), default=None)

@@ -1,0 +1,187 @@
+"""Neither a further restore nor a moved directory loses a receipt."""
+
+import contextlib
+import os
+import random
+import shutil
+
+import pytest
+
+from fleetgrad.deployment import backup
+from fleetgrad.errors import InputError
+from fleetgrad.server.admin_client import AdminClient
+from tests.server.operator_harness import ArchiveCluster
+from tests.server.test_receipts import create_rotation, generate_command
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    os.renames(cluster.operators[0], path := tmp_path / "cluster" / "administrator")
+    cluster.operators[0] = path
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "south"}))
+    cluster.commit_version()
+    return cluster
+
+
+def create_backup(cluster, name="backup"):
+    backup._write_source(AdminClient(cluster.operators[0]), directory := cluster.create_backup(name))
+    return directory
+
+
+def move_cluster(cluster, name="moved"):
+    """Return the new `administrator` directory."""
+    os.renames(cluster.root / "cluster", path := cluster.root / "other-disk" / name)
+    return path / "administrator"
+
+
+def restore_in_place(cluster, backup_directory, *options):
+    return cluster.restore_backup(
+        backup_directory, *options, operators=[], directory=cluster.root / "cluster"
+    )
+
+
+def omit_skipped(state, skipped_text):
+    """A change that one restore listed as skipped may be applied by the restore of another backup."""
+    values = {
+        f"the {field} of {name!r}": value
+        for name, device in state[0].items()
+        for field, value in [
+            ("revocation", device.is_revoked),
+            ("key", device.public_key),
+            ("label 'site'", device.labels),
+            ("quarantine", device.is_quarantined),
+        ]
+    }
+    return {key: value for key, value in values.items() if key not in skipped_text}, state[1]
+
+
+def delete_copies(cluster):
+    shutil.rmtree(cluster.root / "state")
+
+
+@pytest.mark.parametrize("subdirectory", [None, "..", ".", "receipts"])
+def test_older_backup_gets_the_receipts_that_the_first_restore_read(cluster, subdirectory):
+    older_directory = create_backup(cluster, "older")
+    cluster.run_command("agents", "revoke", "a")
+    newer_directory = create_backup(cluster, "newer")
+    cluster.run_command(*create_rotation("b"))
+    restore_in_place(cluster, newer_directory, "--receipts", move_cluster(cluster))
+    cluster.run_command("rollout", "set", 0.5)
+    expected_state = cluster.read_state()
+    delete_copies(cluster)
+    options = ["--receipts", move_cluster(cluster, "second") / subdirectory] if subdirectory else []
+    cluster.restore_backup(older_directory, *options, operators=[])
+    assert cluster.read_state() == expected_state
+
+
+def test_old_copy_does_not_replace_the_moved_directory_that_took_the_backup(cluster):
+    shutil.copytree(*cluster.operators, dirs_exist_ok=True)
+    backup_directory = create_backup(cluster)
+    cluster.run_command("agents", "revoke", "a")
+    move_cluster(cluster)
+    with pytest.raises(InputError, match="has later receipts") as error:
+        cluster.restore_backup(backup_directory, operators=[1])
+    (copy_directory,) = cluster.root.glob("state/fleetgrad/receipt-copies/*/*")
+    assert str(copy_directory) in str(error.value)
+    assert not any(path.stat().st_mode & 0o077 for path in (copy_directory, *copy_directory.iterdir()))
+    cluster.restore_backup(backup_directory, "--receipts", copy_directory, operators=[1])
+    assert cluster.read_state()[0]["a"].is_revoked
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("new_path", ["other-disk/moved", None])
+def test_restore_without_receipts_keeps_the_changes_of_a_moved_or_deleted_directory(
+    cluster, is_restored, new_path
+):
+    backup_directory = create_backup(cluster)
+    if is_restored:
+        shutil.rmtree(cluster.root / "cluster")
+        restore_in_place(cluster, backup_directory)
+    cluster.run_command("agents", "revoke", "a")
+    if new_path:
+        os.renames(cluster.root / "cluster", cluster.root / ("renamed" if is_restored else new_path))
+    else:
+        shutil.rmtree(cluster.root / "cluster")
+    cluster.restore_backup(backup_directory, operators=[])
+    assert cluster.read_state()[0]["a"].is_revoked
+
+
+def test_receipt_that_was_written_after_a_move_fails_the_restore(cluster):
+    backup_directory = create_backup(cluster)
+    cluster.operators[0] = move_cluster(cluster)
+    cluster.run_command("agents", "revoke", "a")
+    with pytest.raises(InputError, match="has later receipts"):
+        cluster.restore_backup(backup_directory, operators=[])
+    assert cluster.restore_backup(backup_directory, operators=[0])["reapplied_revocation_count"] == 1
+
+
+def test_receipts_of_a_deleted_trial_are_not_applied(cluster):
+    backup_directory = create_backup(cluster)
+    move_cluster(cluster)
+    restore_in_place(cluster, backup_directory, "--allow-running-original")
+    cluster.run_command("agents", "revoke", "a")
+    shutil.rmtree(cluster.root / "cluster")
+    assert restore_in_place(cluster, backup_directory)["reapplied_revocation_count"] == 0
+
+
+def test_receipts_of_another_cluster_at_the_same_path_are_not_applied(cluster, monkeypatch):
+    backup_directory = create_backup(cluster)
+    move_cluster(cluster)
+    other_cluster = ArchiveCluster(cluster.root / "other", monkeypatch)
+    other_cluster.operators[0] = shutil.copytree(other_cluster.operators[0], cluster.operators[0])
+    other_cluster.run_command("agents", "enrol", other_cluster.write_devices({"a": "north"}))
+    other_cluster.run_command("agents", "revoke", "a")
+    shutil.rmtree(cluster.root / "cluster")
+    assert restore_in_place(cluster, backup_directory)["reapplied_revocation_count"] == 0
+
+
+def test_commands_need_no_writable_state_directory(cluster):
+    delete_copies(cluster)
+    (cluster.root / "state").touch()
+    backup_directory = create_backup(cluster)
+    cluster.run_command("agents", "revoke", "a")
+    assert cluster.restore_backup(backup_directory, operators=[])["reapplied_revocation_count"] == 1
+
+
+def test_skipped_receipt_does_not_fail_the_restore_of_the_next_backup(cluster):
+    backup_directory = create_backup(cluster)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"c": "north"}), operator=1)
+    cluster.run_command("agents", "revoke", "c")
+    options = "--receipts", move_cluster(cluster), "--skip-failed-receipts"
+    assert (
+        "the revocation of" in restore_in_place(cluster, backup_directory, *options)["skipped_receipts"][-1]
+    )
+    assert cluster.restore_backup(create_backup(cluster, "next"), operators=[])["skipped_receipts"] == []
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 20))])
+def test_generated_chain_of_restores_loses_no_change(cluster, seed):
+    """Each restore gets only the previous cluster's directory, or only the user's copies."""
+    rng, backup_directories, skipped_text = random.Random(seed), [], ""
+    for restore_index in range(5):
+        backup_step = rng.randrange(5)
+        for step in range(5):
+            if step == backup_step:
+                backup_directories.append(create_backup(cluster, f"backup-{restore_index}"))
+            with contextlib.suppress(InputError):
+                cluster.run_command(*generate_command(cluster, rng))
+            if rng.random() < 0.5:
+                cluster.commit_version()
+        expected_state, backup_directory = cluster.read_state(), rng.choice(backup_directories)
+        moved_directory, options = move_cluster(cluster, f"moved-{restore_index}"), []
+        if rng.random() < 0.5:
+            delete_copies(cluster)
+            options += ["--receipts", moved_directory]
+        if rng.random() < 0.25:
+            options.append("--replace-server-key")
+            backup_directories.clear()
+        try:
+            restore_in_place(cluster, backup_directory, *options)
+        except InputError:
+            # The only permitted refusal: a restored cluster has set back a value from before its restore.
+            report = restore_in_place(cluster, backup_directory, *options, "--skip-failed-receipts")
+            assert all("it undoes a change" in text for text in report["skipped_receipts"])
+            skipped_text += " ".join(report["skipped_receipts"])
+        assert omit_skipped(cluster.read_state(), skipped_text) == omit_skipped(expected_state, skipped_text)
