@@ -122,7 +122,7 @@ def collect_receipts(
         expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
     for path, items in expected_items.items():
         receipts = read_receipts(path, public_keys)[0]
-        receipts = {p: r for p, r in receipts.items() if not (_is_bundled(p) and p.name in read_items)}
+        receipts = {p: r for p, r in receipts.items() if not _is_bundled(p)}
         if _has_unread_changes(archive, receipts, items, bool(directories)):
             failures.append(
                 f"{source_path}, which took the backup, has changed, and {path} has later receipts"
