@@ -87,14 +87,12 @@ def compute_tail_probability(acting_count: int, fractions: FloatArray) -> float:
 def _compute_count_probabilities(is_acting: BoolArray, selected_count: int) -> FloatArray:
     """Return the hypergeometric probabilities that 0 to `selected_count` of as many random devices act."""
     acting_counts, control_counts = np.arange(selected_count + 1), np.arange(selected_count, -1, -1)
-    cells = [
-        acting_counts,
-        control_counts,
-        is_acting.sum() - acting_counts,
-        (~is_acting).sum() - control_counts,
-    ]
+    cells = np.array(
+        [acting_counts, control_counts, is_acting.sum() - acting_counts, (~is_acting).sum() - control_counts]
+    )
     # The rollout commands import this module, and must not load SciPy's BLAS under a memory limit.
-    log_weights = -np.vectorize(math.lgamma)(np.add(cells, 1)).sum(axis=0)
+    log_factorials = np.vectorize(math.lgamma)(np.maximum(cells, 0) + 1)
+    log_weights = np.where((cells >= 0).all(axis=0), -log_factorials.sum(axis=0), -np.inf)
     weights = np.exp(log_weights - log_weights.max())
     return np.asarray(weights / weights.sum())
 
