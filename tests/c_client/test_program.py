@@ -217,6 +217,18 @@ def test_submit_keeps_the_report_of_the_last_fetch(device):
         assert (session.fault, session.report.activity) == (fault, activity)
 
 
+def test_submit_on_released_state_keeps_the_report(device):
+    update_job(device.world, PROVISIONED)
+    fetch_policy(device)
+    fetch_policy(device, "--fault", "2", "--activity", "1")
+    (device.state_directory / "report").unlink()  # release 0.6.0 saved none
+    assert device.submit_gradient(device.write_gradient(0, device.world.version)).status == 0
+    (session,) = device.world.gateways[0].list_sessions()
+    assert (session.fault, session.report.activity) == (2, 1)
+    fetch_policy(device)
+    assert (session.fault, session.report.activity) == (0, 0)
+
+
 @pytest.mark.parametrize("is_terminated", [True, pytest.param(False, marks=pytest.mark.slow)])
 def test_fetch_reports_a_stop_although_it_cannot_complete(device, is_terminated):
     roll_back_policy(device)

@@ -104,11 +104,3 @@ def test_return_to_the_original_state_directory_does_not_undo_a_stop(tmp_path):
     device.store = FileStore(tmp_path / "a")
     restart_offline(device)
     assert not may_act(device)
-
-
-@pytest.mark.xfail(strict=True, reason="lease-6: release 0.6.0 saved no report that `submit` could repeat")
-def test_c_submit_on_released_state_keeps_the_report(c_device):
-    (c_device.state_directory / "report").unlink()
-    c_device.submit_gradient(c_device.write_gradient(0, 1))
-    (session,) = c_device.world.gateways[0].list_sessions()
-    assert session.report.activity == 1

@@ -133,6 +133,7 @@ typedef enum {
     FG_ACTIVITY_OVERRIDDEN,
     FG_ACTIVITY_OFF,
     FG_ACTIVITY_FAULTY,
+    FG_ACTIVITY_UNCHANGED = 255, /* Keeps the previous report. Take no lease from the reply. */
 } fg_activity;
 
 /* The job's exploration and reward. All zero until a reply has brought them. */

@@ -253,8 +253,7 @@ class Gateway:
         """A report implies that the device was sent its permission, so a refused fetch must leave none."""
         session = exchange.session
         if exchange.request.fetch is not None:
-            session.record_fetch(exchange.request, now)
-            session.is_permitted = may_act
+            session.record_fetch(exchange.request, may_act, now)
         if session.is_revoked:
             session.record_revocation(now)
 

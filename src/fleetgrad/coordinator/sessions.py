@@ -65,8 +65,11 @@ class Session:
         self._tokens = BURST_TOKENS
         self._refill_time = float("-inf")
 
-    def record_fetch(self, request: Request, now: float) -> None:
+    def record_fetch(self, request: Request, may_act: bool, now: float) -> None:
         """Firmware that sends no report is recognized by the sections that it does send."""
+        if request.report and request.report.activity is None:
+            return
+        self.is_permitted = may_act
         implied_report = _REPORT_WITHOUT_STATUS if request.settings_digest is None else _REPORT_WITH_STATUS
         self.report, self.fault, self.report_time = request.report or implied_report, request.fault, now
 

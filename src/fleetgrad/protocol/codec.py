@@ -53,7 +53,8 @@ _HAS_PART, _ADDRESS_VALIDATED, _ROLLED_BACK = 1, 2, 4
 _ACCEPTS_STATUS, _NEEDS_SETTINGS, _HAS_SETTINGS, _CONTROL_GROUP = 8, 16, 32, 64
 _STATUS_SERVED = 0
 _FAULTS = {fault.value: fault for fault in DeviceFault}
-_ACTIVITIES = {activity.value: activity for activity in DeviceActivity}
+_UNCHANGED_ACTIVITY = 255
+_ACTIVITIES = {activity.value: activity for activity in DeviceActivity} | {_UNCHANGED_ACTIVITY: None}
 
 
 class DecodeError(ValueError):
@@ -128,7 +129,8 @@ def encode_request(request: Request) -> bytes:
     if request.settings_digest is not None:
         data += _DEVICE_STATUS.pack(request.settings_digest, request.fault)
     if request.report is not None:
-        data += bytes((request.report.activity, *request.report.release))
+        activity, release = request.report
+        data += bytes((_UNCHANGED_ACTIVITY if activity is None else activity, *release))
     for query in request.queries:
         data += _QUERY.pack(query.sequence, query.digest)
     if fetch is not None:

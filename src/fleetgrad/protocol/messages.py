@@ -111,7 +111,8 @@ class DeviceActivity(IntEnum):
 class DeviceReport(NamedTuple):
     """What a fetch tells operators. No decision of the cluster depends on it."""
 
-    activity: DeviceActivity
+    activity: DeviceActivity | None
+    """If None, the cluster keeps the device's previous report and fault."""
     release: tuple[int, ...]
     """The agent's major, minor and patch number."""
 

@@ -43,7 +43,7 @@ def encode_reports(
             s.agent_index,
             (now - s.report_time) / time_scale,
             int.from_bytes(s.report.release),
-            s.report.activity | PERMISSION_FLAG * (includes_permission and s.is_permitted),
+            (s.report.activity or 0) | PERMISSION_FLAG * (includes_permission and s.is_permitted),
             s.fault,
         )
         for s in sessions
