@@ -6,6 +6,7 @@ import pytest
 
 from fleetgrad.agent.actor import Actor
 from fleetgrad.agent.return_check import ReturnCheck
+from fleetgrad.agent.return_estimator import ReturnEstimator
 from fleetgrad.protocol.messages import DeviceActivity
 from tests.agent.test_actor import BASIS, OBSERVATION, create_policy
 
@@ -155,3 +156,33 @@ def test_gradual_harm_is_refused_with_one_complete_pair_per_trial():
         fallback_return = policy_return + 4 if fallback_count % 4 == 0 else math.nan
         check.record_episode(policy_return if check.allows_policy else fallback_return)
     assert "0" * 32 in decisions
+
+
+def run_with_missing_rewards(means, seed, step_weights):
+    """Each reward is missing with probability 0.03. `step_weights` divides the return among the steps."""
+    actor, rng, decisions = Actor(BASIS, 0), np.random.default_rng(seed), []
+    for alternatives in rng.normal(means, 0.3):
+        for weight in step_weights:
+            has_action = int(actor.select_action(POLICY, OBSERVATION) is not None)
+            if rng.random() >= 0.03:
+                actor.record_reward(weight * alternatives[has_action])
+        actor.end_episode()
+        decisions.append(has_action)
+    return decisions
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("step_weights", [np.full(24, 1 / 24), np.eye(24)[-1]], ids=["dense", "sparse"])
+def test_gradual_harm_is_refused_with_missing_rewards_until_its_repair(step_weights):
+    means = np.pad(np.linspace((-3, -1), (-3, -3.9), 150), ((150, 465), (0, 0)), "edge")
+    means[-100:, 1] = -1
+    decisions = np.array([run_with_missing_rewards(means, seed, step_weights) for seed in range(10)])
+    assert decisions[:, 300:-100].mean() < 0.15  # a permanent refusal has 0.1
+    assert decisions[:, -20:].all()
+
+
+def test_missing_reward_is_imputed_only_from_recent_episodes_of_equal_length():
+    estimator = ReturnEstimator()
+    episodes = [[1, 1, -9], [1, 1, 5, 5], *[[2, 2, math.nan]] * 4, [2, math.nan, 0], [math.nan, math.nan, 0]]
+    expected = [-7, 12, -5, -5, -5, math.nan, 4, math.nan]
+    np.testing.assert_array_equal([estimator.add_episode(rewards) for rewards in episodes], expected)

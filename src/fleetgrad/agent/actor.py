@@ -10,6 +10,7 @@ from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
+from fleetgrad.agent.return_estimator import ReturnEstimator
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
@@ -62,6 +63,7 @@ class Actor:
         """The episodes so far, including the current one. Empty while the actor does not explore."""
         self._has_batch_fault = False
         self._check = ReturnCheck()
+        self._policy_estimator, self._fallback_estimator = ReturnEstimator(), ReturnEstimator()
         self._input_check = InputCheck()
         self._rewards: list[float] = []
         self._activities: Counter[DeviceActivity] = Counter()
@@ -139,14 +141,16 @@ class Actor:
             self.source.put_gradient(Gradient(self._policy, values))
 
     def _record_return(self) -> None:
-        activities, episode_return = set(self._activities), sum(self._rewards)
+        activities = set(self._activities)
         valid_activities = activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
         if activities == {DeviceActivity.OFF}:
-            self._check.record_reference(episode_return)
+            self._check.record_reference(self._fallback_estimator.add_episode(self._rewards))
         elif activities == {DeviceActivity.REFUSING}:
+            episode_return = self._fallback_estimator.add_episode(self._rewards)
             is_partial = not math.isfinite(episode_return) and any(map(math.isfinite, self._rewards))
             self._check.record_episode(episode_return, is_partial)
         elif valid_activities and valid_activities <= _POLICY_ACTIVITIES:
+            episode_return = self._policy_estimator.add_episode(self._rewards)
             faulty_fraction = self._activities[DeviceActivity.FAULTY] / self._activities.total()
             self._check.record_episode(episode_return, faulty_fraction > _MAX_FAULTY_STEP_FRACTION)
 
