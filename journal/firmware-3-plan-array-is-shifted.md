@@ -17,6 +17,8 @@ outright would stop devices with an outdated database. `plan.date` can also be a
 
 With a plain date on which another zone changes, no fix is possible: a wrong plan of 25 values in New York on 27 October 2024 gives the same calls as a right one in Berlin,
 from firmware that calls once in the repeated hour. `test_plan_of_the_wrong_length_is_reported_without_a_time_zone` in tests/known_issues/test_controller.py shows it.
+In 2024, eight dates have 25 hours in some zone. A trial required the calls to show the repeated hour on those dates too. It failed five cases of
+tests/agent/test_controller_inputs.py that have a correct plan on a real clock change, so it was not kept.
 
 **Test.** `test_plan_of_the_wrong_length_is_reported`, `test_date_with_a_time_zone_aligns_every_hour`,
 `test_plan_for_a_clock_change_that_did_not_occur_is_discarded` and `test_invalid_plan_is_reported_until_it_is_repaired` in
