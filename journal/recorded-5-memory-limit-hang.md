@@ -17,5 +17,10 @@ reported as a lack of memory. The first version missed the report's child proces
 
 **Cost.** Under a limit, these commands need 32 MB for the buffer even if they never use it.
 
-**Limits.** At 2 of the 52 limits `simulate` ended with SIGSEGV in a NumPy operation, as at 1 of 31 before. Two threads that call SciPy's
+**The segmentation fault.** At 2 of the 52 limits `simulate` ended with SIGSEGV in a NumPy operation. In a reduced case, gdb shows that NumPy 2.4.6's
+`npyiter_allocate_buffers` reports a failed allocation without holding the global interpreter lock. No newer NumPy was available for Python 3.11.
+Under a limit, `simulate` now runs in a forked child, and the parent reports its SIGSEGV as a lack of memory, with exit code 1.
+`test_failed_allocation_of_a_ufunc_buffer_is_reported` exhausts the heap before such an operation.
+
+**Limits.** NumPy still crashes in the child, and under a limit a SIGSEGV with another cause gets the same message. Two threads that call SciPy's
 OpenBLAS at the same time need a second buffer, which is not reserved. Replicas and the other commands were not tried under a limit.

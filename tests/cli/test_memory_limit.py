@@ -37,3 +37,45 @@ def test_rollout_stop_loads_no_scipy_blas_under_a_memory_limit():
     )
     assert "numpy" in result.stderr
     assert "scipy.linalg" not in result.stderr
+
+
+def start_limited_simulation(body):
+    """Run `body` as the `simulate` command under a memory limit."""
+    program = f"""
+import sys, types
+from fleetgrad.cli.main import main
+sys.modules["fleetgrad.cli.simulate"] = types.SimpleNamespace(application=lambda **_: exec({body!r}))
+main()
+"""
+    command = ["prlimit", f"--as={8 << 30}", "--core=0", sys.executable, "-c", program, "simulate"]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def test_failed_allocation_of_a_ufunc_buffer_is_reported():
+    process = start_limited_simulation("""
+import ctypes, resource, numpy as np
+singles, doubles = np.ones((300, 300), np.float32), np.ones((300, 300))
+allocate = ctypes.CDLL(None).malloc
+allocate.restype = ctypes.c_void_p
+resource.setrlimit(resource.RLIMIT_AS, (1, 1))
+while allocate(30_000):
+    pass
+doubles += singles
+""")
+    assert "ran out of memory" in process.communicate(timeout=60)[1]
+    assert process.returncode == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_signal_ends_a_simulation_under_a_memory_limit(signal_number):
+    process = start_limited_simulation("""
+import signal, time
+signal.signal(signal.SIGINT, lambda *_: sys.exit(130))
+print(flush=True)
+for _ in range(600):
+    time.sleep(0.1)
+""")
+    process.stdout.readline()
+    process.send_signal(signal_number)
+    assert process.communicate(timeout=30) == ("", "")  # a remaining process would keep the pipes open
+    assert process.returncode == (130 if signal_number == signal.SIGINT else -signal_number)

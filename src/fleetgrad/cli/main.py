@@ -11,7 +11,7 @@ import typer
 
 from fleetgrad import __version__
 from fleetgrad.errors import FleetgradError
-from fleetgrad.memory_limit import has_memory_limit, preload_blas
+from fleetgrad.memory_limit import continue_in_child_process, has_memory_limit, preload_blas
 
 COMMAND_SUMMARIES = {
     "demo": "Train on a local cluster under attack, kill the leader and report the result.",
@@ -61,6 +61,8 @@ def _create_help_application() -> typer.Typer:
 def _run_command(command: str) -> None:
     message = f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input"
     try:
+        if command == "simulate":
+            continue_in_child_process()
         if _BLAS_COMMANDS & {command, " ".join(sys.argv[1:3])}:
             preload_blas()
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
