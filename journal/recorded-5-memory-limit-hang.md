@@ -21,6 +21,7 @@ reported as a lack of memory. The first version missed the report's child proces
 `npyiter_allocate_buffers` reports a failed allocation without holding the global interpreter lock. No newer NumPy was available for Python 3.11.
 Under a limit, `simulate` now runs in a forked child, and the parent reports its SIGSEGV as a lack of memory, with exit code 1.
 `test_failed_allocation_of_a_ufunc_buffer_is_reported` exhausts the heap before such an operation.
+Of 50 limits from 230 to 377 MB, none gave SIGSEGV (one before), and one gave an import traceback (none before). The lowest sufficient one rose from 338 to 353 MB.
 
 **Limits.** NumPy still crashes in the child, and under a limit a SIGSEGV with another cause gets the same message. Two threads that call SciPy's
 OpenBLAS at the same time need a second buffer, which is not reserved. Replicas and the other commands were not tried under a limit.
