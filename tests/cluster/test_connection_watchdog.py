@@ -57,9 +57,9 @@ def test_member_that_returns_to_a_leader_restarts_sooner(
 @pytest.mark.parametrize(("state", "expected"), [(ReplicaState.NO_QUORUM, True), (ReplicaState.READY, False)])
 def test_member_that_hears_its_leader_again_stays_blocked_until_it_can_write(state, expected):
     member = SimpleNamespace(
-        report=SimpleNamespace(state=state),
+        report=SimpleNamespace(state=state, peer_response_seconds={}),
         _connection_watchdog=watchdog.ConnectionWatchdog(2, 3.0),
-        _config=SimpleNamespace(election_timeout_ms=500),
+        _config=SimpleNamespace(election_timeout_ms=500, majority_count=2),
         _etcd=SimpleNamespace(confirm_revision=AsyncMock(side_effect=EtcdError("no quorum"))),
     )
     status = SimpleNamespace(leader=1, is_learner=False)

@@ -19,6 +19,7 @@ from fleetgrad.server.tls import create_client_context, create_internal_server_c
 from fleetgrad.storage.commit_log import CommitLog
 from fleetgrad.storage.etcd_client import EtcdClient
 from fleetgrad.storage.etcd_gate import EtcdGate
+from fleetgrad.storage.late_responses import wait_for_response
 
 Document = TypeVar("Document")
 
@@ -57,10 +58,13 @@ async def fetch_document(
     session: aiohttp.ClientSession, url: str, schema: type[Document], timeout_seconds: float
 ) -> Document | None:
     """Return the MessagePack document at `url`, or None if the process gives no valid answer in time."""
+
+    async def read_body() -> bytes:
+        async with session.get(url, raise_for_status=True) as response:
+            return await response.read()
+
     try:
-        # aiohttp's own timeout turns a simultaneous cancellation into a timeout, which callers retry.
-        async with asyncio.timeout(timeout_seconds), session.get(url, raise_for_status=True) as response:
-            return msgspec.msgpack.decode(await response.read(), type=schema)
+        return msgspec.msgpack.decode(await wait_for_response(read_body, timeout_seconds), type=schema)
     except (aiohttp.ClientError, OSError, msgspec.DecodeError):
         return None
 

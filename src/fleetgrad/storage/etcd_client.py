@@ -14,6 +14,7 @@ import msgspec
 
 from fleetgrad.errors import FleetgradError
 from fleetgrad.storage.etcd_gate import EtcdGate
+from fleetgrad.storage.late_responses import wait_for_response
 
 Response = TypeVar("Response")
 Operation = dict[str, Any]
@@ -152,7 +153,9 @@ class EtcdClient:
         self, operation: Operation, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> TransactionResponse:
         """Read this member's local state, without a quorum."""
-        response = await self.call("kv/range", operation["request_range"], RangeResponse, timeout_seconds)
+        response = await self._send_query(
+            "kv/range", operation["request_range"], RangeResponse, timeout_seconds
+        )
         return TransactionResponse(response.header, True, [OperationResponse(response)])
 
     async def confirm_revision(self, timeout_seconds: float) -> int:
@@ -277,11 +280,13 @@ class EtcdClient:
             raise EtcdError(f"{self.url}/v3/watch: {error!r}") from error
 
     async def get_status(self, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> MemberStatus:
-        return await self.call("maintenance/status", {}, MemberStatus, timeout_seconds)
+        return await self._send_query("maintenance/status", {}, MemberStatus, timeout_seconds)
 
     async def list_members(self) -> list[MemberRecord]:
         """Return the membership that this member has applied."""
-        return (await self.call("cluster/member/list", {}, _MembersResponse)).members
+        return (
+            await self._send_query("cluster/member/list", {}, _MembersResponse, REQUEST_TIMEOUT_SECONDS)
+        ).members
 
     async def add_learner(self, peer_url: str) -> list[MemberRecord]:
         """Add a non-voting member, and return the new membership."""
@@ -330,6 +335,18 @@ class EtcdClient:
     ) -> Response:
         """Send one request to `/v3/<path>`, without retries."""
         return await self._post(path, msgspec.json.encode(request), schema, timeout_seconds)
+
+    async def _send_query(
+        self, path: str, request: dict[str, Any], schema: type[Response], timeout_seconds: float
+    ) -> Response:
+        """Like `call`, for a request without side effects. Its connection outlasts `timeout_seconds`."""
+        try:
+            return await wait_for_response(
+                lambda: self.call(path, request, schema, timeout_seconds + _ATTEMPT_TIMEOUT_SECONDS),
+                timeout_seconds,
+            )
+        except TimeoutError as error:
+            raise EtcdError(f"{self.url}/v3/{path}: TimeoutError: {error}") from error
 
     def _read_gate_token(self) -> bytes:
         token = self._gate.read_token() if self._gate else b""

@@ -49,6 +49,7 @@ from fleetgrad.server.supervisor.reports import (
     EtcdRole,
     ReplicaReport,
     ReplicaState,
+    estimate_write_seconds,
     fetch_replica_reports,
     fetch_timed_reports,
 )
@@ -258,8 +259,9 @@ class EtcdMember:
         was_blocked = self.report.state is ReplicaState.NO_QUORUM  # its leader may answer before its peers do
         needs_write = was_blocked or self._connection_watchdog.is_partition_recent
         if status and status.leader and not status.is_learner and needs_write:
+            write_seconds = estimate_write_seconds(self.report, self._config)
             try:
-                await self._etcd.confirm_revision(2 * self._config.election_timeout_ms / 1000)
+                await self._etcd.confirm_revision(write_seconds + 2 * self._config.election_timeout_ms / 1000)
             except EtcdError:
                 return True
         return status is not None and not status.leader

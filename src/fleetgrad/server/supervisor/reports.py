@@ -112,6 +112,11 @@ class ReplicaReport(msgspec.Struct, frozen=True):
         return self.has_quorum and self.database_state is DatabaseState.VERIFIED
 
 
+def estimate_write_seconds(own: ReplicaReport, config: ReplicaConfig) -> float:
+    """Return the network's share of a follower's write: two round trips to the nearest majority."""
+    return 2 * max(sorted(own.peer_response_seconds.values())[: config.majority_count - 1], default=0.0)
+
+
 def get_job_problem_path(config: ReplicaConfig) -> Path:
     """The learner writes this file while it cannot run the committed job."""
     return config.data_path / "job-problem"

@@ -14,7 +14,7 @@ import aiohttp
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.connections import create_etcd_client
-from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
+from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport, estimate_write_seconds
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import EMPTY_REVISION, EtcdClient, EtcdError, KeyValue, build_list
 from fleetgrad.storage.etcd_gate import EtcdGate
@@ -29,26 +29,28 @@ class _Listing(NamedTuple):
     last_keys: list[KeyValue]
 
 
-async def _read_listing(etcd: EtcdClient, revision: int) -> _Listing:
-    response = (await etcd.read_local(build_list(revision))).responses[0].response_range
+async def _read_listing(etcd: EtcdClient, revision: int, timeout_seconds: float) -> _Listing:
+    response = (await etcd.read_local(build_list(revision), timeout_seconds)).responses[0].response_range
     return _Listing(revision, response.count, response.kvs)
 
 
-async def _read_revision(etcd: EtcdClient) -> int | None:
+async def _read_revision(etcd: EtcdClient, timeout_seconds: float) -> int | None:
     try:
-        return await etcd.confirm_revision(_TIMEOUT_SECONDS)
+        return await etcd.confirm_revision(timeout_seconds)
     except EtcdError:
         return None
 
 
-async def _compare_listing(etcd: EtcdClient, earlier_revision: int | None, own: _Listing) -> bool | None:
+async def _compare_listing(
+    etcd: EtcdClient, earlier_revision: int | None, own: _Listing, timeout_seconds: float
+) -> bool | None:
     """Return whether the peer had the same keys at the revision of `own`, or None if that is unknown."""
-    if earlier_revision is None or (later_revision := await _read_revision(etcd)) is None:
+    if earlier_revision is None or (later_revision := await _read_revision(etcd, timeout_seconds)) is None:
         return None
     if not earlier_revision <= own.revision <= later_revision:
         return False
     try:
-        return await _read_listing(etcd, own.revision) == own
+        return await _read_listing(etcd, own.revision, timeout_seconds) == own
     except EtcdError:
         return None
 
@@ -65,14 +67,19 @@ def classify_database(
     return state
 
 
-async def find_log_loss(etcd: EtcdClient, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
+async def find_log_loss(
+    etcd: EtcdClient,
+    own: ReplicaReport,
+    peers: Sequence[ReplicaReport],
+    timeout_seconds: float = _TIMEOUT_SECONDS,
+) -> str:
     """Archives hold only committed entries, so a log that ends before one of them has lost some.
 
     That also exposes damage on which a majority agrees, because it spread through a snapshot.
     """
     archived_index, name = max((r.archive.head_index if r.archive else 0, r.name) for r in (own, *peers))
     log = CommitLog(etcd)
-    if await etcd.confirm_revision(_TIMEOUT_SECONDS) == EMPTY_REVISION:
+    if await etcd.confirm_revision(timeout_seconds) == EMPTY_REVISION:
         await log.initialize(archived_index)
     head_index = await log.read_head()
     if archived_index <= head_index:
@@ -124,12 +131,13 @@ class DatabaseVerifier:
         if is_verified and time.monotonic() - self._comparison_time < _INTERVAL_SECONDS:
             return ""
         self._comparison_time = time.monotonic()
+        timeout_seconds = _TIMEOUT_SECONDS + estimate_write_seconds(own, self._config)
         try:
-            state = await self._compare_with_peers(peers)
+            state = await self._compare_with_peers(peers, timeout_seconds)
             if (
                 state is DatabaseState.VERIFIED
                 and not is_verified
-                and (loss := await find_log_loss(self._etcd, own, peers))
+                and (loss := await find_log_loss(self._etcd, own, peers, timeout_seconds))
             ):
                 self.set_state(DatabaseState.BEHIND_ARCHIVE)
                 return loss
@@ -138,7 +146,9 @@ class DatabaseVerifier:
         self.set_state(state)
         return "" if state is DatabaseState.VERIFIED else "no majority agrees with etcd's database yet"
 
-    async def _compare_with_peers(self, peers: Sequence[ReplicaReport]) -> DatabaseState:
+    async def _compare_with_peers(
+        self, peers: Sequence[ReplicaReport], timeout_seconds: float
+    ) -> DatabaseState:
         # A truncated file can pass every read, and then fail each snapshot that this member sends.
         path = self._config.etcd_path / "member" / "snap" / "db"
         earlier_bytes, status, later_bytes = (
@@ -151,11 +161,12 @@ class DatabaseVerifier:
         await CommitLog(self._etcd).read_head()  # verifies the head's checksum
         voters = [p for p in peers if p.has_quorum and p.database_state is not DatabaseState.DAMAGED]
         clients = [self._peers[voter.name] for voter in voters]
-        revisions = await asyncio.gather(*map(_read_revision, clients))
-        listing = await _read_listing(self._etcd, await self._etcd.confirm_revision(_TIMEOUT_SECONDS))
+        revisions = await asyncio.gather(*(_read_revision(client, timeout_seconds) for client in clients))
+        own_revision = await self._etcd.confirm_revision(timeout_seconds)
+        listing = await _read_listing(self._etcd, own_revision, timeout_seconds)
         results = await asyncio.gather(
             *(
-                _compare_listing(client, revision, listing)
+                _compare_listing(client, revision, listing, timeout_seconds)
                 for client, revision in zip(clients, revisions, strict=True)
             )
         )

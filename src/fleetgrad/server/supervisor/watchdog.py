@@ -52,6 +52,8 @@ class ConnectionWatchdog:
 
     def reset_connections(self) -> None:
         self._contact_times: dict[tuple[str, int], float] = {}
+        self._responding_names: set[str] = set()
+        """Of the previous poll. Their next response is late only if the supervisor was busy meanwhile."""
         self._partition_end_time = -float("inf")
         self._stall_start_time: float | None = None
 
@@ -73,9 +75,11 @@ class ConnectionWatchdog:
         now = time.monotonic()
         for peer in peers:
             if (process := peer.processes.get("etcd")) and process.pid:
-                if now - self._contact_times.get((peer.name, process.pid), now) > _MIN_PARTITION_SECONDS:
+                silent_seconds = now - self._contact_times.get((peer.name, process.pid), now)
+                if silent_seconds > _MIN_PARTITION_SECONDS and peer.name not in self._responding_names:
                     self._partition_end_time, self._stall_start_time = now, None
                 self._contact_times[peer.name, process.pid] = now
+        self._responding_names = {peer.name for peer in peers}
         if not (is_blocked and self.is_partition_recent and len(peers) + 1 >= self._majority_count):
             self._stall_start_time = None
             return False
