@@ -23,3 +23,18 @@ The second had too few for the surplus, which unused slots now raise. So that fi
 
 **Test.** `tests/known_issues/test_availability.py` runs this command with `--runxfail`. It takes half an hour, so CI omits it. The run above fails its assertion.
 CI runs an expected failure for the apparent cause, in `tests/known_issues/test_paused_rounds.py`: on a 40 s link, no copy of a lost submission arrives between the restart and the next round.
+
+## A failed attempt: an earlier hedge
+
+`python -m experiments.restart_model SEED 1,6,11,16,21,26` reproduces the misses in virtual time, in 90 s of CPU time. It assumes that the replicas need 3 s to start.
+The hedge arrives almost a round after the submission, so the guess was that an earlier one would cover more restart times with the same traffic.
+
+| `_HEDGE_ARRIVAL_ROUNDS` | Seconds, seed 1 | Seed 2 |
+|---|---|---|
+| 0.55 (current) | 18, 18, **34**, **37**, **32**, 11 | 18, 20, 30, 24, 15, 15 |
+| 0.15 | 12, 10, 23, **40**, 10, 10 | 16, 11, 19, **36**, 10, 10 |
+| -0.05 | 25, 10, **35**, **36**, **35**, 11 | 25, 12, 18, **40**, 10, 10 |
+| 0.15, without `_MAX_REPEATING_ROUND_TRIP_ROUNDS` | 11, 10, 17, **40**, 15, 13 | Not run |
+
+0.15 lowers the mean from 23 to 17 s, but not the worst case, so nothing was changed. None of these ran live.
+With -0.05 the hedge aims to arrive before the close, so the late copy of the expected failure is not the whole cause. In every miss, the open slots of a paused round had raised the required rows, except in the one of 34 s.

@@ -48,3 +48,19 @@ for its status, which exceeds the fixed timeouts of appends and confirmations. B
 pauses had no violation. The delay of a failover was not measured again.
 
 **Cost.** A proposal that is lost without a change of leader, as in a reset connection, now waits for its caller's timeout.
+
+## Queries that outlast their timeout
+
+**Fix.** Partial. Since [load-3](load-3-slow-etcd-leader.md), etcd's reads and, unlike in the earlier attempts, the requests for reports and statuses between the other processes
+continue for 5 s after their timeout. The table includes that fix's changes of the watchdogs.
+
+| etcd | Busy loops | Rounds of 20, before | After |
+|---|---|---|---|
+| The default one | 12 | 16, 15 | 14, 16 |
+| The default one | 24 | 1, 0, 1 | 8, 10, 8 |
+| 3.5, without the changes of the watchdogs | 24 | 11 | 12, 8, 9, 10, 12 |
+
+The runs were not alternated. None of the ten trials collapsed, but beside 24 loops half of them commit under half of their rounds, so the expected failure stays.
+By reading, one limit is that these empty rounds wait 1.6 s for rows, counted from the end of the previous slow commit.
+
+**Test.** `tests/storage/test_late_responses.py`.
