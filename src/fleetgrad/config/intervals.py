@@ -14,7 +14,7 @@ from fleetgrad.config import cells
 from fleetgrad.config.columns import TIME_PATTERNS, Roles
 from fleetgrad.config.environment import FileFormat
 from fleetgrad.config.tables import Table, Value
-from fleetgrad.config.zones import find_header_zones, find_title_zones, is_in_zone
+from fleetgrad.config.zones import find_header_zones, find_seasonal_pairs, find_title_zones, is_in_zone
 from fleetgrad.errors import InputError
 
 HOUR_SECONDS = 3600
@@ -113,8 +113,11 @@ class TimeColumns:
             names = [name for role, name in self._roles.items() if role in TIME_PATTERNS]
             other_zones = [find_header_zones(headers[name]) for name in names if "local" not in column]
             zones = find_title_zones(self._table.title).union(*other_zones)
+        text = "\n".join([self._table.title, *headers.values()])
         for value in (value for value in values if zones and value.tzinfo is None):
-            if not any(is_in_zone(value.replace(tzinfo=self._time_zone), zone) for zone in zones):
+            local_time = value.replace(tzinfo=self._time_zone)
+            foreign_zones = {zone.upper() for zone in zones if not is_in_zone(local_time, zone)}
+            if foreign_zones and (len(zones) == 1 or foreign_zones - find_seasonal_pairs(text, local_time)):
                 raise InputError(
                     f"{self._table.path}: the title or header names the zone "
                     f"{'/'.join(sorted(zones)).lower()}, but {column} would be read in "

@@ -55,3 +55,11 @@ def is_in_zone(time: datetime, zone: str) -> bool:
     return (
         not time.utcoffset() if re.match("utc|gmt|zulu|universal|greenwich", text) else text == abbreviation
     )
+
+
+def find_seasonal_pairs(text: str, time: datetime) -> set[str]:
+    """Return both abbreviations of the zone of `time` if `text` has them as a pair, such as EST/EDT."""
+    first, second = (str(time.replace(month=month, day=1).tzname()) for month in (1, 7))
+    pairs = (map(re.escape, pair) for pair in ((first, second), (second, first)))
+    pattern = "|".join(" ?(?:[/&-]|or|and) ?".join(pair) for pair in pairs)
+    return {first, second} if re.search(rf"(?i)\b(?:{pattern})\b", text) else set()

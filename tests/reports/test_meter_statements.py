@@ -1,0 +1,32 @@
+"""A time zone or direction that a meter file states is never ignored."""
+
+import pytest
+
+from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.meter_file import read_meter_file
+from fleetgrad.reports.rollout.meter_format import MeterFormat
+
+METER_TABLE = "meter,start,kwh\na,2026-07-14 16:00,1\na,2026-07-14 17:00,2\n"
+
+
+def read_meter_text(directory, text):
+    (directory / "meters.csv").write_text(text)
+    return read_meter_file(directory / "meters.csv", "America/Denver", MeterFormat())
+
+
+@pytest.mark.parametrize("zone", ["UTC", "MST", "EDT"])
+def test_export_time_does_not_hide_another_zone(tmp_path, zone):
+    with pytest.raises(InputError, match="names the zone"):
+        read_meter_text(tmp_path, f"Exported 2026-07-15 09:00 MDT\nAll times are {zone}\n{METER_TABLE}")
+
+
+@pytest.mark.parametrize("zones", ["MST/MDT", "MDT or MST", "Mountain Time (MST/MDT)"])
+def test_pair_of_seasonal_abbreviations_is_accepted(tmp_path, zones):
+    expected_start = read_meter_text(tmp_path, METER_TABLE).starts[0]
+    assert read_meter_text(tmp_path, f"All times are {zones}\n{METER_TABLE}").starts[0] == expected_start
+
+
+def test_unread_direction_column_is_refused(tmp_path):
+    text = "meter,start,kwh,Description\na,2026-07-14 16:00,1,Import\na,2026-07-14 17:00,2,Export\n"
+    with pytest.raises(InputError, match="unread columns"):
+        read_meter_text(tmp_path, text)
