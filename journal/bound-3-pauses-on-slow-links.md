@@ -20,3 +20,7 @@ Seed 2 commits 135 instead of 75. With 400 online, 226 of 360 rounds commit inst
 
 **Cost.** After many pauses, a slow agent's submission less often has the block for a missed slot.
 The fix is in the agent, so a fleet of earlier firmware whose links are all this slow still pauses most rounds.
+
+**Open.** With the block choice of 0.6.0's agents, the same run commits 45 rounds and refuses 42%. Release 0.6.0 commits 151, including every round from 100 on, and refuses 9% (one seed each).
+No further fix on the server has been tried, and no expected-failure test shows this yet.
+Stale submissions are not the only cause: rounds 100 to 105 have few, yet four of them pause. The recent active count is then 105, with about 140 new rows a round, and no agent is expected.

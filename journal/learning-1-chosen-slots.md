@@ -82,4 +82,6 @@ The limit of four honest agents per adversary now also allows for honest agents 
 - The first version after a restart of all replicas needs more rows: see [recorded-31](recorded-31-late-version-after-restarts.md).
 - Drawing the slots takes 7 ms for 3,000 active agents and 0.43 s for 150,000, once per window.
 - After an outage of over 480 rounds, nobody is expected. In the test, 3 of the next 12 rounds committed.
-- In the first 12 hours of `fleet_cycles.py day`, only round 0 of 1,464 paused. 0.46% of submissions were superseded in the first hour, and about 0.01% at most in later ones. The night was not run.
+- In the first 12 hours of `fleet_cycles.py day`, only round 0 of 1,464 paused. 0.46% of submissions were superseded in the first hour, and about 0.01% at most in later ones.
+- Over a night and the next morning (`fleet_cycles.py day hours=28`, one seed), 3,359 of 3,360 rounds commit, as with release 0.6.0. Only round 0 pauses.
+  The mean bound is 98 of 259 rows (0.6.0: 78), and 2.3% of honest submissions are refused (0.6.0: 3.3%).
