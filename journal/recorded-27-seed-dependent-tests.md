@@ -16,6 +16,7 @@ it restores a version from before the attack, which is the best result of the ei
 **Cause, for shifted ranges.** The fleet's part [overshoots](recorded-25-shifted-ranges-limit.md), so the result depends on the last steps.
 All eight seeds passed with the step of 9c2a2c0, which caused [votes-1](votes-1-vote-weights-cause-rollbacks.md) and was reverted. `test_fleet_corrects_shifted_ranges_on_every_seed` is expected to fail again.
 
-**The takeover is open.** With a `_SAFE_LOSS_RATIO` of 0.15 for 0.25, all eight seeds pass both assertions, with gains of 0.80 to 0.89. Fewer versions would then count as safe,
-and the effect on false rollbacks was not measured, so it was not adopted. The trusted version had 0.97 to 0.99 on all eight.
+**The takeover is open.** With a `_SAFE_LOSS_RATIO` of 0.15 for 0.25, all eight seeds pass both assertions, with gains of 0.80 to 0.89. Fewer versions would then count as safe.
+In 48 honest runs of 60 rounds without ranges (`simulator_gain` 0.25, 0.3, and 0.4 at a lag of 12), both ratios rolled back the same 5 runs.
+The effect with ranges was not measured, so it was not adopted. The trusted version had 0.97 to 0.99 on all eight.
 The kernels remain pinned, and `test_takeover_is_rolled_back_on_every_seed` in tests/known_issues/test_loosened_limits.py is expected to fail.

@@ -30,3 +30,36 @@ def test_unread_direction_column_is_refused(tmp_path):
     text = "meter,start,kwh,Description\na,2026-07-14 16:00,1,Import\na,2026-07-14 17:00,2,Export\n"
     with pytest.raises(InputError, match="unread columns"):
         read_meter_text(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Time zone: +00:00",
+        "Time zone,+0100",
+        "TZ=Z",
+        "Time zone: -5",
+        "Timezone: Berlin",
+        "Times are in +01:00",
+    ],
+)
+def test_foreign_or_unknown_zone_in_a_title_is_refused(tmp_path, title):
+    with pytest.raises(InputError, match="names the zone"):
+        read_meter_text(tmp_path, f"{title}\n{METER_TABLE}")
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Time zone: -06:00",
+        "Time zone: UTC -06:00",
+        "Time zone: (UTC-07:00) Mountain Time (US & Canada)",
+        "Time zone: local time",
+        "Time zone:,,",
+        "Times: 00:00-23:59, from 2026-07-14 to 2026-07-15",
+        "Times: 00:00 -23:59",
+    ],
+)
+def test_title_with_the_calendars_zone_or_none_is_accepted(tmp_path, title):
+    expected_start = read_meter_text(tmp_path, METER_TABLE).starts[0]
+    assert read_meter_text(tmp_path, f"{title}\n{METER_TABLE}").starts[0] == expected_start

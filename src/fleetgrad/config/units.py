@@ -15,15 +15,19 @@ Units = Mapping[str, tuple[str, float]]
 
 KWH_PER_UNIT = {"wh": 1e-3, "kwh": 1.0, "mwh": 1e3}
 _CURRENCIES = "$ £ € ¥ ₹ ₩ usd eur gbp cad aud nzd chf jpy dkk nok sek pln czk inr dollar dollars euro euros"
-_HUNDREDTHS = "¢ c ct cts cent cents p pence øre öre ore rp"
+_HUNDREDTH_NAMES = "cent cents eurocent eurocents centimes centavos pence øre öre rappen paise"
+_HUNDREDTHS = f"¢ c ct cts p ore rp {_HUNDREDTH_NAMES}"
 PRICE_UNITS: Units = (
     dict.fromkeys(_CURRENCIES.split(), ("currency", 1.0))
     | dict.fromkeys(_HUNDREDTHS.split(), ("currency", 0.01))
+    | {"mills": ("currency", 0.001)}
     | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
 )
-TITLE_UNIT_PATTERN = re.compile(
-    r"\S{1,9} ?(?:/|per) ?[km]?wh\b"
-    r"|\b(?:in|units?|uom|currency)\W{1,3}(?:cents|pence|GBX|(?-i:GBp)|[km]?wh)\b(?: ?(?:/|per) ?[km]?wh\b)?",
+_SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
+_TITLE_UNIT_PATTERN = re.compile(
+    r"\S{1,10} ?(?:/|per) ?[km]?wh\b"
+    rf"|(?:\b(?:in|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
+    rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?",
     re.IGNORECASE,
 )
 
@@ -33,8 +37,20 @@ def create_suffix_pattern(units: Units) -> str:
     return f"(_(in|per|{'|'.join(filter(str.isalpha, units))}))*"
 
 
+def _abbreviate_energy_units(text: str) -> str:
+    return re.sub(
+        r"(?i)\b(?:(?:(k)(?:ilo)?|(m)(?:ega)?)[ -]?)?w(?:att)?[ ·-]?h(?:ours?|rs?)\b", r"\1\2wh", text
+    )
+
+
+def find_title_units(title: str) -> list[str]:
+    """Return the phrases of `title` that state a unit of price or energy."""
+    return _TITLE_UNIT_PATTERN.findall(_abbreviate_energy_units(title))
+
+
 def _split_words(text: str) -> list[str]:
     text = re.sub(r"\bGB[pXx]\b", "pence", text)  # only the letter case tells GBp from GBP
+    text = re.sub(r"(?i)\b(?:euro|us|usd|eur)[ -](?=cents?\b)", "", _abbreviate_energy_units(text))
     words = re.findall(r"[^\W_]+|[^\w\s/()\[\].,:*#-]", unicodedata.normalize("NFKC", text).casefold())
     return [word for word in words if word not in ("in", "per")]
 
@@ -62,7 +78,7 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    stated = " ".join([header, *TITLE_UNIT_PATTERN.findall(table.title)])
+    stated = " ".join([header, *find_title_units(table.title)])
     common_words = _split_words(setting[1]) + [word for word in _split_words(stated) if word in units]
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)

@@ -13,20 +13,29 @@ EXPLICIT_ZONE = (
     r"|(?:Africa|America|Asia|Atlantic|Australia|Canada|Etc|Europe|Indian|Pacific|US)/[\w/+-]+))\b"
 )
 """A zone in any context, unlike CT or West. Polars evaluates it too, and has no lookaround."""
+_BARE_OFFSET = r"(?i)(?<![\w:/])(?<!\d )(?<!utc )(?<!gmt )([+\u2212\u2013-]\d\d:?\d\d)\b(?![:/.-]\d)"
+_ZONE_SETTING = r"(?i)\b(?:time.?zone|tz|time offset)\"?\s*[:=,;\t][\s\",;]*([^\",;\t]*\w)"
 
 
 def find_header_zones(header: str) -> set[str]:
     text = header if re.search(r"[a-z]/[A-Z]", header) else header.replace("_", " ")  # as in America/New_York
     text = re.sub(r"(?i)(?<=\w)(?=utc|gmt)", " ", text)  # as in HourUTC
+    text = re.sub(_BARE_OFFSET, r" UTC\1", text)
     return {match[0] for match in re.finditer(rf"{EXPLICIT_ZONE}|(?i:\b(?:{ZONE_WORD}|{REGION})\b)", text)}
 
 
 def find_title_zones(title: str) -> set[str]:
-    """A customer's name and address state no zone. A line about times may use a short form."""
+    """A customer's name and address state no zone. A line about times may use a short form.
+
+    An unknown value after "Time zone:" is returned as it is, and matches no zone.
+    """
     zones: set[str] = set()
+    # In "(UTC-05:00) Eastern Time", the offset is that of standard time, and the name is the zone.
+    title = re.sub(rf"(?i)\({_OFFSET}\) (?={REGION} time)", "", title)
     for line in title.splitlines():
-        if re.search(r"(?i)\b(times|timestamps|time.?zone|tz)\b", line):
-            zones |= find_header_zones(line)
+        if re.search(r"(?i)\b(times|timestamps|time.?zone|tz|time offset)\b", line):
+            values = [value for value in re.findall(_ZONE_SETTING, line) if "local" not in value.lower()]
+            zones |= find_header_zones(line) or set(values)
         elif not re.match(r"(?i)\W*(\w+ )?(name|address)\b", line):
             zones |= {match[0] for match in re.finditer(EXPLICIT_ZONE, line)}
     return zones

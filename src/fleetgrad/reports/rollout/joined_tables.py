@@ -6,7 +6,7 @@ import polars as pl
 
 from fleetgrad.config.columns import Roles
 from fleetgrad.config.tables import DELIMITERS, Table, normalize_name
-from fleetgrad.config.units import TITLE_UNIT_PATTERN
+from fleetgrad.config.units import find_title_units
 from fleetgrad.config.zones import find_title_zones
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
@@ -15,7 +15,7 @@ _TIME_PATTERN = r"^\W*([A-Za-z]{3,9}[.,]* ){0,2}\d"
 
 
 def _find_statements(title: str) -> set[str]:
-    return find_title_zones(title) | set(TITLE_UNIT_PATTERN.findall(title))
+    return find_title_zones(title) | set(find_title_units(title))
 
 
 def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> None:
