@@ -1,6 +1,6 @@
 """Which of the job's calendars a report uses."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 
 import numpy as np
 import pytest
@@ -64,3 +64,31 @@ def test_update_replaces_the_events_of_each_local_day_on_which_it_has_one(
     calendars = [create_calendar([(13, 12)], STARTS[72]), create_calendar(new_events, np.inf)]
     _, event_fractions, warnings = resample_calendars(calendars, STARTS[:48], 3600)
     assert (np.flatnonzero(event_fractions).tolist(), len(warnings)) == (expected_indexes, warning_count)
+
+
+@pytest.mark.parametrize(
+    ("new_hours", "expected_effects", "expected_direction"),
+    [([16], [0.1, -0.25], "inconclusive"), ([10, 16], [-0.25], "lower")],
+)
+def test_event_interval_covers_a_moved_and_an_added_event(
+    tmp_path, new_hours, expected_effects, expected_direction
+):
+    def create_calendar(hours):
+        rows = [f"2026-07-13 {hour}:00,2026-07-13 {hour + 1}:00" for hour in hours]
+        (path := tmp_path / "events").write_text("\n".join(["start,end", *rows]))
+        config = CalendarConfig("UTC", date(2026, 7, 12), date(2026, 7, 16), events_file=str(path))
+        return config, read_calendar(config)
+
+    history = {str(index): [Change(0, index < 100, 0.5)] for index in range(200)}
+    energies = np.random.default_rng(0).normal(1, 0.02, (100, 48)).astype(np.float32)
+    energies = np.tile(energies, (2, 1))
+    energies[:100, [10, 16]] += np.float32([-0.6, 0.1])
+    readings = MeterReadings([*history], STARTS[:48], 3600, energies)
+    experiment = find_experiment(history, readings.names, STARTS[0], STARTS[48])
+    earlier_calendars = [CommittedCalendar(*create_calendar([10]), STARTS[72])]
+    report = create_report(readings, experiment, UTC, *create_calendar(new_hours), earlier_calendars)
+    effect = report.metrics["event_kw"]
+    assert effect.difference.value == pytest.approx(expected_effects[0], abs=1e-4)
+    assert all(effect.difference.low < value < effect.difference.high for value in expected_effects)
+    assert effect.describe_direction() == expected_direction
+    assert any("replaced past events" in warning for warning in report.warnings) == (new_hours == [16])

@@ -1,9 +1,14 @@
 """The report after devices left before its period, or got another share."""
 
+from datetime import UTC
+
 import numpy as np
 import pytest
 
+from fleetgrad.config.intervals import DAY_SECONDS
+from fleetgrad.reports.rollout.arms import find_experiment
 from tests.reports import departure_pilots
+from tests.reports.meters import Change
 from tests.reports.test_pilots import start_pilot
 
 
@@ -91,3 +96,12 @@ def test_large_meters_whose_share_rose_before_the_period_do_not_widen_its_interv
     pilot.set_share(5, 1, type="office")
     difference = pilot.create_report(7).metrics["energy_kwh"].difference
     assert difference.low < departure_pilots.SAVING_KWH < difference.high < difference.low + 8
+
+
+@pytest.mark.parametrize(("command_day", "expected_share"), [(2.05, 0), (1.5, 0.5)])
+def test_departed_shares_are_those_of_the_whole_days(command_day, expected_share):
+    history = {f"home-{index}": [Change(DAY_SECONDS / 2, index % 2 == 0, 0.5)] for index in range(400)}
+    for index in range(36):
+        history[f"home-{index}"].append(Change(command_day * DAY_SECONDS, True, 1.0))
+    experiment = find_experiment(history, list(history), 0, 2.95 * DAY_SECONDS).trim_to_days(UTC)
+    assert experiment.departed_shares.max() == expected_share

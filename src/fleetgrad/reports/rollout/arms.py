@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, time, timedelta, tzinfo
+from functools import cached_property
+from itertools import compress
 
 import numpy as np
 
@@ -40,14 +42,24 @@ class Experiment:
     meter_indexes: IntArray
     is_acting: BoolArray
     fractions: FloatArray
-    departed_shares: FloatArray
-    """The share of the period in which each meter's device was not in its assigned arm."""
-    departure_times: FloatArray
-    """From this time on, the device's share differs from that in `fractions`. Infinity if it does not."""
+    histories: Sequence[Sequence[ArmAssignment]]
+    """The arms of each meter's device over time."""
     absent_arms: Sequence[ArmAssignment] = ()
     """Of the devices that have an assigned arm, but are not among the meters."""
     reference: "Experiment | None" = None
     """The same period without the exclusions that an arm can have influenced, if there are any."""
+
+    @cached_property
+    def departed_shares(self) -> FloatArray:
+        """The share of the period in which each meter's device was not in its assigned arm."""
+        devices = zip(self.histories, self.is_acting.tolist(), strict=True)
+        return np.array([compute_departed_share(*device, self.start, self.end) for device in devices])
+
+    @property
+    def departure_times(self) -> FloatArray:
+        """From this time on, the device's share differs from that in `fractions`. Infinity if it does not."""
+        devices = zip(self.histories, self.fractions.tolist(), strict=True)
+        return np.array([find_departure_time(*device, self.end) for device in devices])
 
     def select_meters(self, is_selected: BoolArray) -> "Experiment":
         return replace(
@@ -55,8 +67,7 @@ class Experiment:
             meter_indexes=self.meter_indexes[is_selected],
             is_acting=self.is_acting[is_selected],
             fractions=self.fractions[is_selected],
-            departed_shares=self.departed_shares[is_selected],
-            departure_times=self.departure_times[is_selected],
+            histories=list(compress(self.histories, is_selected)),
         )
 
     def trim_to_days(self, time_zone: tzinfo) -> "Experiment":
@@ -101,16 +112,15 @@ def _create_experiment(
 ) -> Experiment:
     absent_arms = dict(arms)
     selected = {index: absent_arms.pop(name) for index, name in enumerate(names) if name in arms}
-    devices = [(history[names[index]], arm) for index, arm in selected.items()]
+    histories = [history[names[index]] for index in selected]
     return Experiment(
         start,
         end,
-        min(change.unix_time for changes, _ in devices for change in changes if is_random(change)),
+        min(change.unix_time for changes in histories for change in changes if is_random(change)),
         np.array(list(selected)),
         np.array([arm.may_act for arm in selected.values()]),
         np.array([arm.fraction for arm in selected.values()]),
-        np.array([compute_departed_share(changes, arm.may_act, start, end) for changes, arm in devices]),
-        np.array([find_departure_time(changes, arm.fraction, end) for changes, arm in devices]),
+        histories,
         list(absent_arms.values()),
     )
 

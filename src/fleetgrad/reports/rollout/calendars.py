@@ -31,11 +31,15 @@ class ResampledCalendar(NamedTuple):
 
 
 def resample_calendars(
-    calendars: Sequence[CommittedCalendar], starts: FloatArray, duration: float
+    calendars: Sequence[CommittedCalendar],
+    starts: FloatArray,
+    duration: float,
+    keeps_replaced_events: bool = False,
 ) -> ResampledCalendar:
     """`calendars` are oldest first. A later one adds missing prices, and replaces the events of a day.
 
     It replaces them only if it has an event on that day, since an events file may omit past days.
+    With `keeps_replaced_events`, it only adds events.
     A tariff without dates fills every day of its calendar, including those before it was committed.
     """
     prices, latest_prices, event_fractions, latest_fractions = np.full((4, len(starts)), np.nan)
@@ -52,7 +56,8 @@ def resample_calendars(
             is_replaced = np.isnan(event_fractions)
             is_replaced[is_covered] |= np.isin(day_indexes, day_indexes[new_fractions > 0])
             latest_fractions[is_covered] = new_fractions
-            event_fractions = np.where(is_replaced, latest_fractions, event_fractions)
+            kept_fractions = event_fractions if keeps_replaced_events else np.nan
+            event_fractions[is_replaced] = np.fmax(latest_fractions, kept_fractions)[is_replaced]
         lacks_changes = calendar.price_changes is None and calendar.event_changes is None
         is_hourly |= lacks_changes and not (new_prices is None and new_fractions is None)
     warnings = []

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, tzinfo
+from functools import partial
 
 import numpy as np
 
@@ -218,22 +219,44 @@ def _include_reference(
     return replace(report, metrics=metrics, hourly_kw=hourly_kw, warnings=report.warnings + warnings)
 
 
+def _include_replaced_events(report: RolloutReport, alternative: RolloutReport) -> RolloutReport:
+    """An update that moves a day's event and one that adds a second event have the same calendar."""
+    if not (other := alternative.metrics.get("event_kw")):
+        return report
+    effect = report.metrics.get("event_kw", replace(other, is_reliable=False))
+    effect = replace(effect, difference=include_interval(effect.difference, other.difference, 1))
+    warning = (
+        "an update replaced past events with others of the same day, so the interval of event_kw covers the "
+        "effect with and without the earlier ones; pass --scenario with the events that took place"
+    )
+    return replace(
+        report, metrics=report.metrics | {"event_kw": effect}, warnings=[*report.warnings, warning]
+    )
+
+
 def _compare_period(
     readings: MeterReadings, experiment: Experiment, time_zone: tzinfo, calendars: list[CommittedCalendar]
 ) -> RolloutReport:
     intervals = select_intervals(readings, experiment)
-    prices, event_fractions, warnings = resample_calendars(
-        calendars, readings.starts[intervals], readings.interval_seconds
-    )
+    resample = partial(resample_calendars, calendars, readings.starts[intervals], readings.interval_seconds)
+    prices, event_fractions, warnings = resample()
     if event_fractions is not None and (count := np.count_nonzero(event_fractions % 1)):
         warnings.append(f"event_kw leaves out the {count} intervals in which an event starts or ends")
-    is_event = None if event_fractions is None else event_fractions == 1
-    report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
-    if reference := experiment.reference:
+
+    def compare_with_events(fractions: FloatArray | None) -> RolloutReport:
+        is_event = None if fractions is None else fractions == 1
+        report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
+        if not (reference := experiment.reference):
+            return report
         reference_report = compare_arms(readings, reference, intervals, time_zone, prices, is_event)
         factor = compute_compliance(experiment) / compute_compliance(reference)
         omitted_data = "the meters that were excluded or got another share"
-        report = _include_reference(report, reference_report, omitted_data, factor)
+        return _include_reference(report, reference_report, omitted_data, factor)
+
+    report = compare_with_events(event_fractions)
+    all_fractions = resample(keeps_replaced_events=True).event_fractions
+    if event_fractions is not None and np.any((all_fractions == 1) & (event_fractions < 1)):
+        report = _include_replaced_events(report, compare_with_events(all_fractions))
     if prices is None:
         warnings.append(
             f"no cost: no tariff covers {report.start:%Y-%m-%d} to {report.end:%Y-%m-%d}; "
