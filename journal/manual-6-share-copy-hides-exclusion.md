@@ -1,4 +1,4 @@
-# manual-6: a copy of a positive share hides an exclusion from a second restore (open)
+# manual-6: a copy of a positive share hides an exclusion from a second restore
 
 **Found by** a model tester of the manual, in one run with a passing control. Release 0.6.0 was not run.
 
@@ -9,9 +9,9 @@ dropped the later exclusion, so the hospital acted. Without the command for `typ
 **Cause.** `rollout._intersect_shares` creates a positive share with all three labels, which no command named. `_Replayer._set_rollout` in
 `receipt_replay.py` includes it in `seen_labels`, as if an operator had ended the exclusion.
 
-**Fix.** None was attempted, for lack of time. The option to try is to record the command's own labels in its receipt, and to count only those.
-Existing receipts lack that field and need a rule of their own.
+**Fix.** A rollout's receipt records its command's labels, and only those end an exclusion. For a receipt of 0.6.0, a positive share counts if it is new and
+no other positive share has a subset of its labels, which is false for each copy. In doubt, the exclusion stays.
 
-**Test.** `tests/known_issues/test_share_copy_hides_exclusion.py`: a strict expected failure, and a passing control without the copy.
+**Test.** tests/server/test_restored_epochs.py::test_second_restore_keeps_an_exclusion_that_no_command_ended, in both formats. The case also passes on the real programs.
 
-**Cost.** None; the product is unchanged.
+**Cost.** One more field in a receipt.

@@ -16,4 +16,9 @@ Without `--receipts`, the restore applies the user's copies of all receipts writ
 tests/server/test_chained_restores.py::test_restore_without_receipts_keeps_the_changes_of_a_moved_or_deleted_directory
 
 **Cost.** If the original has moved, a restore with `--receipts` also names a test cluster that has changes. The changes of a test cluster at the original's
-path apply even after its deletion. `--allow-running-original` prevents both. A restored cluster's receipts from another path must still be passed.
+path can apply even after its deletion ([chain-2](chain-2-abandoned-restore.md)). `--allow-running-original` prevents both.
+
+**Other paths.** The copies also reveal a restored cluster at any other path. The restore fails only if the result would lack one of its changes, and shares above 0
+do not count, which avoids e071c45's refusal. See tests/server/test_restored_epochs.py::test_omitted_restored_cluster_at_another_path_fails_the_restore.
+
+**Open.** Another account's receipts and those of 0.6.0 have no copies. See tests/known_issues/test_unrecorded_restore_evidence.py.

@@ -22,3 +22,4 @@ the restore fails if they show that the given directories are outdated. A lost m
 
 **Cost.** A second synchronous write per receipt. The copies (names, labels, public keys and the rollout's key, readable only by their owner) outlive the cluster directory.
 Other accounts' receipts, and those from before 0.7.0, have no copy.
+For them, the first argument still holds. See tests/known_issues/test_unrecorded_restore_evidence.py.

@@ -9,6 +9,6 @@ without `--receipts` exited with 0, and lost a revocation from between the two b
 So the file's name has the restored version, and a backup that continues that restore does not report those receipts a second time.
 
 **Test.** tests/server/test_chained_restores.py: `test_older_backup_gets_the_receipts_that_the_first_restore_read`, and 20 generated chains of five restores.
-The chains show a needless refusal: a restored cluster's deliberate release of an earlier quarantine is still named as a conflict.
+The chains also showed [a needless refusal](review-epochs-1-needless-conflict.md).
 
 **Cost.** The file grows with the cluster's whole history of receipts.

@@ -42,21 +42,6 @@ def restore_in_place(cluster, backup_directory, *options):
     )
 
 
-def omit_skipped(state, skipped_text):
-    """A change that one restore listed as skipped may be applied by the restore of another backup."""
-    values = {
-        f"the {field} of {name!r}": value
-        for name, device in state[0].items()
-        for field, value in [
-            ("revocation", device.is_revoked),
-            ("key", device.public_key),
-            ("label 'site'", device.labels),
-            ("quarantine", device.is_quarantined),
-        ]
-    }
-    return {key: value for key, value in values.items() if key not in skipped_text}, state[1]
-
-
 def delete_copies(cluster):
     shutil.rmtree(cluster.root / "state")
 
@@ -159,7 +144,7 @@ def test_skipped_receipt_does_not_fail_the_restore_of_the_next_backup(cluster):
 @pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 20))])
 def test_generated_chain_of_restores_loses_no_change(cluster, seed):
     """Each restore gets only the previous cluster's directory, or only the user's copies."""
-    rng, backup_directories, skipped_text = random.Random(seed), [], ""
+    rng, backup_directories = random.Random(seed), []
     for restore_index in range(5):
         backup_step = rng.randrange(5)
         for step in range(5):
@@ -177,11 +162,5 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed):
         if rng.random() < 0.25:
             options.append("--replace-server-key")
             backup_directories.clear()
-        try:
-            restore_in_place(cluster, backup_directory, *options)
-        except InputError:
-            # The only permitted refusal: a restored cluster has set back a value from before its restore.
-            report = restore_in_place(cluster, backup_directory, *options, "--skip-failed-receipts")
-            assert all("it undoes a change" in text for text in report["skipped_receipts"])
-            skipped_text += " ".join(report["skipped_receipts"])
-        assert omit_skipped(cluster.read_state(), skipped_text) == omit_skipped(expected_state, skipped_text)
+        restore_in_place(cluster, backup_directory, *options)
+        assert cluster.read_state() == expected_state

@@ -40,7 +40,8 @@ def downgrade_receipts(cluster, version_errors={}):  # noqa: B006
     """Rewrite the receipts as release 0.6.0 wrote them. `version_errors` is by `head_index`."""
     for path in list_receipts(cluster):
         fields = msgspec.msgpack.decode(path.read_bytes())
-        fields.pop("reuses_keys", None)
+        for name in ("reuses_keys", "rollout_labels", "restore"):
+            fields.pop(name, None)
         fields["version"] += version_errors.get(fields["head_index"], 0)
         fields["rollout_unix_time"] *= bool(fields["rollout"])
         if fields["rollout"]:
@@ -328,12 +329,13 @@ def test_keyless_rollout_receipts_without_a_partial_share_need_no_key(tmp_path, 
     assert cluster.restore_backup(backup_directory)["skipped_receipts"] == []
 
 
-def test_key_reuse_in_a_receipt_without_reuses_keys_fails_the_restore(cluster):
+def test_key_reuse_in_a_receipt_without_reuses_keys_fails_the_restore(cluster, monkeypatch):
     backup_directory, first_key = cluster.create_backup(), cluster.read_state()[0]["a"].public_key
     cluster.run_command(*create_rotation())
     cluster.restore_backup(backup_directory)
     cluster.run_command("agents", "rotate-key", "a", "--public-key", first_key, "--reuse-keys")
     downgrade_receipts(cluster)
+    monkeypatch.setenv("XDG_STATE_HOME", str(cluster.root / "empty"))  # a restore of 0.6.0 leaves no receipt
     with pytest.raises(InputError, match="the key of 'a'"):
         cluster.restore_backup(backup_directory)
 

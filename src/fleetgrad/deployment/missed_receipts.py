@@ -1,15 +1,19 @@
-"""Finding the receipts that precede a backup and are not in it, because an earlier restore lacked them."""
+"""Finding the changes that a restore lacks, among the receipts that it cannot put in order with the rest."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON, is_chosen_rollback
-from fleetgrad.coordinator.rollout import format_labels, list_current_shares
+from fleetgrad.coordinator.rollout import format_labels, get_exclusion_labels, list_current_shares
 from fleetgrad.deployment.receipt_order import find_rollback_source
+from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin.changes.devices import is_simulated_name
 from fleetgrad.server.admin.client.receipts import Receipt
+from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
 from fleetgrad.storage.archive import Archive
 
 
@@ -20,6 +24,11 @@ class _Change(NamedTuple):
 
 
 _INITIAL_HISTORY = (_Change(0, 0.0, False),)
+
+
+def list_exclusions(rollout: Rollout | None) -> list[dict[str, str]]:
+    shares = rollout.label_shares if rollout else ()
+    return [get_exclusion_labels(share) for share in shares if not share.fraction]
 
 
 def _iterate_values(receipt: Receipt, label_keys: dict[str, set[str]]) -> Iterator[tuple[str, object]]:
@@ -121,3 +130,38 @@ def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> It
             receipts = [receipt for receipt in earlier_receipts if receipt.version in versions]
             yield from _check_restore(archive, entries, entry.index, receipts)
             min_version = versions.stop
+
+
+def find_lost_changes(
+    archive: Archive, applied_receipts: list[Receipt], epoch: list[Receipt]
+) -> Iterator[tuple[Receipt, str]]:
+    """Yield each change of `epoch`, which was not applied, that `archive` lacks and has not repeated."""
+    entries = list(archive.iterate_admin_entries())[::-1]
+    label_keys: dict[str, set[str]] = {}
+    histories = _read_histories(archive, entries, 0, label_keys)
+    last_values = {
+        name: (receipt, value)
+        for receipt in epoch
+        for name, value in _iterate_values(replace(receipt, rollout=None), label_keys)
+    }
+    for name, (receipt, value) in last_values.items():
+        later_values = [change.value for change in histories[name] if change.unix_time > receipt.unix_time]
+        if value not in (histories[name][-1].value, *later_values):
+            yield receipt, name
+    rollback_times = {
+        entry.body.source_version: entry.unix_time
+        for entry in entries
+        if isinstance(entry.body, Rollback) and is_chosen_rollback(entry.body)
+    } | {r.rollback_source_version: r.unix_time for r in applied_receipts}
+    for receipt in epoch:
+        records = find_devices_by_id(archive, map(compute_agent_id, receipt.revoked_names)).values()
+        for name in sorted(set(receipt.revoked_names) - {r.name for r in records if r.is_revoked}):
+            if not is_simulated_name(name):
+                yield receipt, f"the revocation of {name!r}"
+        version = receipt.rollback_source_version
+        if version is not None and rollback_times.get(version, 0.0) < receipt.unix_time:
+            yield receipt, f"the rollback to version={version}"
+    for receipt in [receipt for receipt in epoch if receipt.rollout][-1:]:  # a restore ends the other shares
+        for labels in list_exclusions(receipt.rollout):
+            if labels not in list_exclusions(archive.state.rollout):
+                yield receipt, f"the exclusion of {format_labels(labels)}"

@@ -2,7 +2,7 @@
 
 import contextlib
 import glob
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from fleetgrad.server.admin.client.receipts import (
     RECEIPTS_DIRECTORY,
     TRIAL_FILE,
     Receipt,
+    create_receipt_name,
     list_copy_directories,
     parse_bundle_version,
     read_receipts,
@@ -30,6 +31,8 @@ class ReceiptFiles(NamedTuple):
     failures: list[str]
     replayed_names: frozenset[str] = frozenset()
     """The receipts that a restore in the backup's history has applied, or has listed as skipped."""
+    omitted_receipts: Mapping[Path, Receipt] = {}
+    """This user's copies of the receipts of later restored clusters whose directories were not passed."""
 
 
 def _is_source_present(source: BackupSource) -> bool:
@@ -89,19 +92,31 @@ def _read_directories(
     )
 
 
-def collect_receipts(
-    archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
-) -> ReceiptFiles:
-    """Read `directories` and the directory that took the backup, and report evidence of further receipts.
+def _select_later_epochs(archive: Archive, receipts: dict[Path, Receipt]) -> dict[Path, Receipt]:
+    """Return the receipts of the clusters that were restored after the start of `archive`'s epoch."""
+    epochs = order_receipts(receipts.values(), archive.state)[1][1:]
+    receipt_ids = {id(receipt) for epoch in epochs for receipt in epoch}
+    return {path: receipt for path, receipt in receipts.items() if id(receipt) in receipt_ids}
 
-    Without `directories`, this user's copies complete the directory that took the backup. They lack other
-    users' receipts, so they do not excuse an outdated copy in `directories`, or a renamed directory.
+
+def add_later_public_keys(
+    archive: Archive, directories: Sequence[Path], public_keys: Sequence[bytes]
+) -> tuple[bytes, ...]:
+    """Return `public_keys`, followed by the server keys with which restores have replaced them."""
+    files = _read_directories(archive, [*directories, *list_copy_directories(public_keys)], public_keys)
+    new_keys = {r.restore.server_public_key for r in files.receipts.values() if r.restore} - set(public_keys)
+    all_keys = (*public_keys, *sorted(new_keys))
+    return add_later_public_keys(archive, directories, all_keys) if new_keys else all_keys
+
+
+def _read_with_source(
+    archive: Archive, source: BackupSource, directories: Sequence[Path], public_keys: Sequence[bytes]
+) -> ReceiptFiles:
+    """Without `directories`, this user's copies complete the directory that took the backup.
+
+    They lack other users' receipts, so they do not excuse an outdated copy in `directories`, or a renamed
+    directory.
     """
-    for directory in directories:
-        if not directory.is_dir():
-            raise InputError(f"receipts={directory} is not a directory")
-    if source is None:
-        return _read_directories(archive, directories, public_keys)
     source_path = Path(source.receipts_directory)
     copy_paths = list_copy_directories(public_keys, source_path)
     files = _read_directories(archive, [*(directories or copy_paths), source_path], public_keys)
@@ -117,7 +132,12 @@ def collect_receipts(
         if any(map(item[0].is_relative_to, [*directories, source_path]))
     }
     expected_items = dict.fromkeys(copy_paths, read_items)
-    if not _is_source_present(source):
+    if _is_source_present(source):
+        # A restored cluster that used this path has since been replaced by the backup's own.
+        later_paths = _select_later_epochs(archive, files.receipts).keys()
+        omitted_paths = later_paths - {path for path, _ in passed_items.values()}
+        files = files._replace(receipts={p: r for p, r in files.receipts.items() if p not in omitted_paths})
+    else:
         expected_items = dict.fromkeys(_list_renamed_directories(source_path), passed_items)
         expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
     for path, items in expected_items.items():
@@ -130,21 +150,49 @@ def collect_receipts(
     return files._replace(failures=files.failures + failures)
 
 
+def collect_receipts(
+    archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
+) -> ReceiptFiles:
+    """Read `directories` and the directory that took the backup, and report evidence of further receipts."""
+    for directory in directories:
+        if not directory.is_dir():
+            raise InputError(f"receipts={directory} is not a directory")
+    if source is None:
+        files = _read_directories(archive, directories, public_keys)
+    else:
+        files = _read_with_source(archive, source, directories, public_keys)
+    read_names = {path.name for path in files.receipts}
+    all_keys = add_later_public_keys(archive, (), public_keys)
+    copies = _read_directories(archive, list_copy_directories(all_keys), all_keys).receipts
+    copies = {p: r for p, r in _select_later_epochs(archive, copies).items() if p.name not in read_names}
+    # A restore's own receipt only stops the devices, so it applies without its cluster's directory.
+    return files._replace(
+        receipts=files.receipts | {path: receipt for path, receipt in copies.items() if receipt.restore},
+        omitted_receipts={path: receipt for path, receipt in copies.items() if not receipt.restore},
+    )
+
+
 def save_receipts(
     cluster_directory: Path,
     public_key: bytes,
-    first_version: int,
+    restore_receipt: Receipt,
     receipts: dict[Path, Receipt],
+    omitted_receipts: Mapping[Path, Receipt],
     is_trial: bool,
 ) -> None:
     """Keep `receipts` with the restored cluster: its own presuppose them, and an older backup lacks them."""
     directory = load_administrator_config(cluster_directory).credentials_path.with_name(RECEIPTS_DIRECTORY)
     if is_trial:
-        write_file_durably(directory / TRIAL_FILE, first_version.to_bytes(8))
+        write_file_durably(directory / TRIAL_FILE, restore_receipt.version.to_bytes(8))
         # In a bundle, the receipts of an earlier trial would lose their mark.
         receipts = {path: r for path, r in receipts.items() if not path.with_name(TRIAL_FILE).exists()}
+    else:
+        receipts = receipts | {Path(create_receipt_name(public_key, restore_receipt)): restore_receipt}
+        # Restores of this cluster's backups read the copies of its path, and must know which were skipped.
+        for copy_directory in list_copy_directories([public_key], directory):
+            receipts |= {path: r for path, r in omitted_receipts.items() if path.parent == copy_directory}
     if receipts:
-        write_bundle(directory, public_key, first_version, receipts)
+        write_bundle(directory, public_key, restore_receipt.version, receipts)
 
 
 def remove_trial_receipts(archive: Archive, files: ReceiptFiles) -> ReceiptFiles:

@@ -10,13 +10,16 @@ _MAX_VERSION_ERROR = 1000
 """A replica before release 0.7.0 gave a retried write the version at the time of the retry."""
 
 
-def _split_into_epochs(receipts: Iterable[Receipt]) -> list[list[Receipt]]:
+def split_into_epochs(receipts: Iterable[Receipt]) -> list[list[Receipt]]:
     """An entry raises the version by at most 1, except a restore, which takes the time in milliseconds."""
     epochs: list[list[Receipt]] = []
     previous = None
-    for receipt in sorted(receipts, key=lambda receipt: (receipt.version, receipt.head_index)):
-        if previous is None or receipt.version - previous.version > (
-            max(receipt.head_index - previous.head_index, 0) + _MAX_VERSION_ERROR
+    for receipt in sorted(receipts, key=lambda r: (r.version, r.head_index, not r.restore)):
+        if (
+            previous is None
+            or receipt.restore
+            or receipt.version - previous.version
+            > (max(receipt.head_index - previous.head_index, 0) + _MAX_VERSION_ERROR)
         ):
             epochs.append([])
         epochs[-1].append(previous := receipt)
@@ -27,8 +30,8 @@ def order_receipts(receipts: Iterable[Receipt], state: State) -> tuple[list[Rece
     """Return the receipts up to `state`, and the later ones by epoch, all oldest first."""
     boundary = Receipt(state.version, state.head_index)
     epochs = [
-        sorted(epoch, key=lambda receipt: (receipt.head_index, receipt is boundary, receipt.unix_time))
-        for epoch in _split_into_epochs([*receipts, boundary])
+        sorted(epoch, key=lambda r: (not r.restore, r.head_index, r is boundary, r.unix_time))
+        for epoch in split_into_epochs([*receipts, boundary])
     ]
     epoch_index, index = next(
         (i, j) for i, epoch in enumerate(epochs) for j, receipt in enumerate(epoch) if receipt is boundary
@@ -36,6 +39,25 @@ def order_receipts(receipts: Iterable[Receipt], state: State) -> tuple[list[Rece
     earlier_receipts = [receipt for epoch in epochs[:epoch_index] for receipt in epoch]
     epoch = epochs[epoch_index]
     return earlier_receipts + epoch[:index], [epoch[index + 1 :], *epochs[epoch_index + 1 :]]
+
+
+def split_abandoned_epochs(
+    archive: Archive, epochs: list[list[Receipt]]
+) -> tuple[list[list[Receipt]], list[list[Receipt]]]:
+    """Return the epochs that continue `archive`, and the abandoned ones. `epochs` is from `order_receipts`.
+
+    An epoch is abandoned if an earlier cluster committed after its restore, as after a test or a failback.
+    Its versions are the higher ones, but its changes are not the later ones.
+    """
+    continuing_epochs, abandoned_epochs = list[list[Receipt]](), list[list[Receipt]]()
+    last_unix_time = archive.entries.read_entry(archive.head_index).unix_time
+    for epoch in epochs:
+        if epoch and epoch[0].restore and epoch[0].unix_time < last_unix_time:
+            abandoned_epochs.append(epoch)
+        else:
+            continuing_epochs.append(epoch)
+            last_unix_time = max([last_unix_time, *(r.unix_time for r in epoch if not r.restore)])
+    return continuing_epochs, abandoned_epochs
 
 
 def find_rollback_source(archive: Archive, receipts: list[Receipt]) -> int | None:

@@ -1,28 +1,36 @@
 """Repeating the receipted changes that a backup lacks."""
 
+import hashlib
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
-from fleetgrad.coordinator.rollout import change_rollout, create_rollout, get_exclusion_labels
+from fleetgrad.coordinator.rollout import change_rollout, create_rollout
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.deployment.missed_receipts import find_missed_changes
+from fleetgrad.deployment.missed_receipts import find_lost_changes, find_missed_changes, list_exclusions
 from fleetgrad.deployment.receipt_collection import (
     ReceiptFiles,
     remove_trial_receipts,
 )
-from fleetgrad.deployment.receipt_order import find_rollback_source, order_receipts
+from fleetgrad.deployment.receipt_order import (
+    find_rollback_source,
+    order_receipts,
+    split_abandoned_epochs,
+    split_into_epochs,
+)
 from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.devices import convert_record, is_simulated_name
 from fleetgrad.server.admin.changes.writes import create_revocation
-from fleetgrad.server.admin.client.receipts import Receipt
+from fleetgrad.server.admin.client.receipts import Receipt, RestoreRecord
 from fleetgrad.server.admin.documents import DeviceRecord
-from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
+from fleetgrad.server.admin.queries.device_queries import find_devices_by_id, query_devices
 from fleetgrad.storage.archive import Archive
 
 _Value = TypeVar("_Value")
@@ -41,6 +49,31 @@ class Replay(NamedTuple):
 
 def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
     archive.append_entries([create_entry(archive.state, body, unix_time)])
+
+
+def compute_device_digest(archive: Archive) -> bytes:
+    """Hash the values that a receipt can set back. The order of enrolment does not matter."""
+    records = query_devices(archive, api.ListDevices({}, False, 0, archive.count_enrolled_agents() + 1))
+    values = {
+        record.name: (record.public_key, record.labels, record.is_quarantined)
+        for record in records
+        if not is_simulated_name(record.name)
+    }
+    return hashlib.blake2b(msgspec.msgpack.encode(values, order="sorted"), digest_size=16).digest()
+
+
+def _infer_command_labels(previous: Rollout | None, rollout: Rollout) -> list[dict[str, str]]:
+    """Return the labels that the command of a receipt without `rollout_labels` has certainly named.
+
+    A command also copies shares to the intersection of their labels, so a copy has another share's labels.
+    """
+    old_labels = [share.labels for share in previous.label_shares if share.fraction] if previous else []
+    new_labels = [share.labels for share in rollout.label_shares if share.fraction]
+    return [
+        labels
+        for labels in new_labels
+        if labels not in old_labels and not any(other.items() < labels.items() for other in new_labels)
+    ]
 
 
 class _Replayer:
@@ -91,6 +124,25 @@ class _Replayer:
         )
         return Device(name, public_key, {key: value for key, value in labels.items() if value})
 
+    def record_history(self, receipts: Sequence[Receipt]) -> None:
+        """Record the values that the backup has replaced, since `receipts` may continue an older backup."""
+        quarantine_names = [name for receipt in receipts for name in receipt.quarantine_names]
+        for record in self._find_devices(quarantine_names).values():
+            self._choose_value(f"the quarantine of {record.name!r}", False, record.is_quarantined)
+        names = {device.name for receipt in receipts for device in receipt.enrolled_devices}
+        entries = self._archive.iterate_admin_entries() if names else ()
+        history = [
+            device
+            for entry in entries
+            if isinstance(entry.body, Enrolment)
+            for device in entry.body.devices
+            if device.name in names
+        ]
+        devices: dict[str, Device] = {}
+        for device in reversed(history):
+            self._merge_device(devices.get(device.name) or replace(device, labels={}), device, False)
+            devices[device.name] = device
+
     def take_conflicts(self) -> list[str]:
         conflicts, self._conflicts = self._conflicts, []
         return conflicts
@@ -109,9 +161,16 @@ class _Replayer:
             append_body(self._archive, Enrolment(changes), unix_time)
             self.enrolled_names.update(device.name for device in changes)
 
-    def _set_rollout(self, rollout: Rollout, unix_time: float) -> None:
+    def _append_rollout(self, rollout: Rollout, unix_time: float) -> None:
         append_body(self._archive, replace(rollout, key=self._rollout_key), unix_time)
-        seen_labels = [s.labels if s.fraction else get_exclusion_labels(s) for s in rollout.label_shares]
+
+    def _set_rollout(self, rollout: Rollout, command_labels: dict[str, str] | None, unix_time: float) -> None:
+        seen_labels = list_exclusions(rollout) + (
+            _infer_command_labels(self._archive.state.rollout, rollout)
+            if command_labels is None
+            else [command_labels]
+        )
+        self._append_rollout(rollout, unix_time)
         self._unseen_exclusions = [labels for labels in self._unseen_exclusions if labels not in seen_labels]
 
     def apply_receipt(self, receipt: Receipt, unix_time: float) -> list[str]:
@@ -140,16 +199,21 @@ class _Replayer:
             )
             append_body(archive, quarantine, unix_time)
         if receipt.rollout:
-            self._set_rollout(receipt.rollout, unix_time)
+            self._set_rollout(receipt.rollout, receipt.rollout_labels, unix_time)
         action = "revocation" if receipt.revoked_names else "release" if receipt.is_release else "quarantine"
         # A simulated fleet enrols itself at each run, and leaves no receipt of that.
         return [f"the {action} of {n!r}" for n in names if n not in records and not is_simulated_name(n)]
 
-    def start_epoch(self) -> None:
-        shares = rollout.label_shares if (rollout := self._archive.state.rollout) else ()
-        for labels in (get_exclusion_labels(share) for share in shares if not share.fraction):
+    def start_epoch(self, record: RestoreRecord | None, unix_time: float) -> None:
+        """Repeat the stop with which a restored cluster started."""
+        rollout = self._archive.state.rollout
+        for labels in list_exclusions(rollout):
             if labels not in self._unseen_exclusions:
                 self._unseen_exclusions.append(labels)
+        self._append_rollout(change_rollout(rollout, 0.0, {}, False, RESTORE_REASON), unix_time)
+        if record and record.device_digest == compute_device_digest(self._archive):
+            self._outdated_values.clear()  # its operators saw the current values
+            return
         for description, values in self._replaced_values.items():
             self._outdated_values[description] |= values - {True}  # a new quarantine always applies
 
@@ -160,7 +224,9 @@ class _Replayer:
 
 
 def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], cause: str) -> list[str]:
-    paths = {id(receipt): path for path, receipt in files.receipts.items()}
+    paths = {
+        id(receipt): path for path, receipt in (*files.receipts.items(), *files.omitted_receipts.items())
+    }
     descriptions = defaultdict[Path, list[str]](list)
     for receipt, description in changes:
         if (path := paths[id(receipt)]).name not in files.replayed_names:
@@ -187,13 +253,28 @@ def _find_lost_groups(archive: Archive, epochs: Sequence[Sequence[Receipt]]) -> 
     ]
 
 
+def _list_late_revocations(archive: Archive, files: ReceiptFiles, receipts: list[Receipt]) -> list[Receipt]:
+    """A revocation is permanent, so it also applies out of order, unless its cluster was abandoned."""
+    replayed_ids = {id(r) for path, r in files.receipts.items() if path.name in files.replayed_names}
+    return [
+        receipt
+        for epoch in split_into_epochs(receipts)
+        for receipt in epoch
+        if receipt.revoked_names
+        and (id(receipt) not in replayed_ids or not epoch[0].restore or archive.has_version(epoch[0].version))
+    ]
+
+
 def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> Replay:
     """Append the receipts that follow `archive`, in their original order and with their original times."""
     files = remove_trial_receipts(archive, files)
     earlier_receipts, epochs = order_receipts(files.receipts.values(), archive.state)
     missed_changes = list(find_missed_changes(archive, earlier_receipts))
-    # A revocation is permanent, so it also applies out of order.
-    epochs[0][:0] = [receipt for receipt in earlier_receipts if receipt.revoked_names]
+    epochs, abandoned_epochs = split_abandoned_epochs(archive, epochs)
+    epochs[0][:0] = _list_late_revocations(archive, files, earlier_receipts)
+    for epoch in epochs[1:]:  # a restore's version is its time in milliseconds
+        start = Receipt(epoch[0].version, 0, epoch[0].version / 1000, restore=epoch[0].restore)
+        epoch[:] = [start, *(receipt for receipt in epoch if not receipt.restore)]
     receipts = [receipt for epoch in epochs for receipt in epoch]
     # Times must not decrease for `rollout report`, so a receipt without one takes that of its successor.
     unix_times, min_unix_time = [unix_time], archive.entries.read_entry(archive.head_index).unix_time
@@ -202,16 +283,21 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
     for receipt in reversed(receipts):
         unix_times.append(min(max(receipt.unix_time or unix_time, min_unix_time), unix_times[-1]))
     replayer, unapplied_changes = _Replayer(archive, receipts), []
+    replayer.record_history(receipts[len(epochs[0]) :])
     conflicts = []
     for epoch_index, epoch in enumerate(epochs):
         if epoch_index:
-            replayer.start_epoch()
+            replayer.start_epoch(epoch[0].restore, unix_times[-1])
         for receipt in epoch:
             unapplied_changes += [
                 (receipt, text) for text in replayer.apply_receipt(receipt, unix_times.pop())
             ]
             conflicts += [(receipt, text) for text in replayer.take_conflicts()]
     replayer.append_unseen_exclusions(unix_time)
+    abandoned_changes, omitted_changes = (
+        [change for epoch in unapplied_epochs for change in find_lost_changes(archive, receipts, epoch)]
+        for unapplied_epochs in (abandoned_epochs, split_into_epochs(files.omitted_receipts.values()))
+    )
     return Replay(
         find_rollback_source(archive, receipts),
         len(replayer.enrolled_names),
@@ -220,5 +306,9 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
         + _describe_failures(files, unapplied_changes, "the enrolment's receipt is missing")
         + _describe_failures(files, lost_groups, "it lacks the rollout's key, so other devices would act")
         + _describe_failures(files, conflicts, "it undoes a change that its cluster may have lacked")
-        + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it"),
+        + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it")
+        + _describe_failures(files, abandoned_changes, "an earlier cluster ran after its cluster's restore")
+        + _describe_failures(
+            files, omitted_changes, "its restored cluster was not passed, was abandoned, or has another key"
+        ),
     )

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from fleetgrad.config.replica import ReplicaEndpoints
+from fleetgrad.config.replica import ClusterLayout, ReplicaEndpoints, load_endpoints
 from fleetgrad.coordinator.entries import Rollback
 from fleetgrad.coordinator.job import read_job, read_job_entry
 from fleetgrad.coordinator.pauses import create_planned_entry
@@ -24,9 +24,15 @@ from fleetgrad.deployment.backup import (
 )
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.deployment.original_cluster import OriginalCluster
-from fleetgrad.deployment.receipt_collection import collect_receipts, remove_trial_receipts, save_receipts
-from fleetgrad.deployment.receipt_replay import append_body, replay_receipts
+from fleetgrad.deployment.receipt_collection import (
+    add_later_public_keys,
+    collect_receipts,
+    remove_trial_receipts,
+    save_receipts,
+)
+from fleetgrad.deployment.receipt_replay import append_body, compute_device_digest, replay_receipts
 from fleetgrad.errors import InputError
+from fleetgrad.server.admin.client.receipts import Receipt, RestoreRecord
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably
 from fleetgrad.storage.archive import Archive
@@ -116,9 +122,12 @@ def restore_backup(
                     original.check_stopped(addresses)
                 public_key = original.find_public_key(private_key, backup_directory)
                 earlier_keys = record.earlier_public_keys if record else ()
-                files = collect_receipts(archive, source, receipts_directories, (*earlier_keys, public_key))
+                public_keys = (*earlier_keys, public_key)
+                if replaces_server_key:  # otherwise later keys' receipts must fail, as a replaced key returns
+                    public_keys = add_later_public_keys(archive, receipts_directories, public_keys)
+                files = collect_receipts(archive, source, receipts_directories, public_keys)
                 backup_version, now = archive.state.version, time.time()
-                backup_time = format_time(archive.entries.read_entry(archive.head_index).unix_time)
+                backup_unix_time = archive.entries.read_entry(archive.head_index).unix_time
                 _check_clock(archive, now)
                 if replaces_server_key:
                     _check_environment_is_trusted(archive, trusted_environment_name)
@@ -147,19 +156,35 @@ def restore_backup(
                     backup_version,
                     source_version,
                     archive.state.version,
-                    backup_time,
-                    len(files.receipts),
+                    format_time(backup_unix_time),
+                    sum(not receipt.restore for receipt in files.receipts.values()),
                     replay.enrolment_count,
                     replay.revocation_count,
                     find_share(archive.state.rollout, {}).fraction,
                     replay.failures,
                 )
+                head_index, device_digest = archive.head_index, compute_device_digest(archive)
             create_cluster(
                 cluster_directory,
                 path,
                 addresses,
                 None if replaces_server_key else private_key,
-                earlier_public_keys=(*earlier_keys, public_key) if replaces_server_key else earlier_keys,
+                earlier_public_keys=public_keys if replaces_server_key else earlier_keys,
             )
-            save_receipts(cluster_directory, public_key, report.version, receipts, allows_running_original)
+            endpoints = load_endpoints(ClusterLayout(cluster_directory).endpoints_path)
+            receipt = Receipt(
+                report.version,
+                head_index,
+                # A replica's clock may be ahead, and what this restore has read does not follow it.
+                max(now, backup_unix_time, *(receipt.unix_time for receipt in receipts.values())),
+                restore=RestoreRecord(bytes.fromhex(endpoints.server_public_key), device_digest),
+            )
+            save_receipts(
+                cluster_directory,
+                public_key,
+                receipt,
+                receipts,
+                files.omitted_receipts,
+                allows_running_original,
+            )
     return report

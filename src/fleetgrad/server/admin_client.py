@@ -207,7 +207,7 @@ class AdminClient:
             request = api.SetRollout(write_id, fraction, dict(labels), keeps_label_shares, reason)
             result = self.send_request(request, WriteResult)
             rollout = result.rollout or self._read_entry(result.head_index).body
-            save_receipt(_create_receipt(result, rollout=rollout))
+            save_receipt(_create_receipt(result, rollout=rollout, rollout_labels=dict(labels)))
         return result
 
     def read_rollout_entries(self) -> list[Entry]:

@@ -35,6 +35,14 @@ class ReceiptWriteError(FleetgradError):
     """A write is committed, but a restore from an earlier backup would lose it."""
 
 
+class RestoreRecord(msgspec.Struct, frozen=True):
+    """How a restored cluster started."""
+
+    server_public_key: bytes
+    device_digest: bytes
+    """Of every device's name, key, labels and quarantine."""
+
+
 class Receipt(msgspec.Struct, frozen=True):
     """States what was true after the entry at `head_index`, also if the write changed nothing."""
 
@@ -52,6 +60,10 @@ class Receipt(msgspec.Struct, frozen=True):
     rollout: Rollout | None = None
     """Every share after the change. Its key is empty before release 0.7.0."""
     rollback_source_version: int | None = None
+    rollout_labels: dict[str, str] | None = None
+    """Those that the rollout command named. None before release 0.7.0."""
+    restore: RestoreRecord | None = None
+    """Set in a restore's own receipt, whose `unix_time` is the latest time known to that restore."""
 
 
 def _get_cluster_prefix(server_public_key: bytes) -> str:
@@ -93,10 +105,14 @@ def _write_with_copy(path: Path, content: bytes, directory: Path, server_public_
             logger.warning("cannot copy %s (%s); set XDG_STATE_HOME to a writable directory", path, error)
 
 
+def create_receipt_name(server_public_key: bytes, receipt: Receipt) -> str:
+    checksum = _compute_checksum(msgspec.msgpack.encode(receipt))
+    return f"{_get_cluster_prefix(server_public_key)}-{receipt.head_index}-{checksum}.msgpack"
+
+
 def write_receipt(directory: Path, server_public_key: bytes, receipt: Receipt) -> None:
-    content = msgspec.msgpack.encode(receipt)
-    name = f"{_get_cluster_prefix(server_public_key)}-{receipt.head_index}-{_compute_checksum(content)}"
-    _write_with_copy(directory / f"{name}.msgpack", content, directory, server_public_key)
+    path = directory / create_receipt_name(server_public_key, receipt)
+    _write_with_copy(path, msgspec.msgpack.encode(receipt), directory, server_public_key)
 
 
 def write_bundle(
@@ -171,7 +187,11 @@ def read_receipts(
             failures.append(f"cannot read the {'receipts in' if is_bundle else 'receipt'} {path}: {error}")
     prefixes = tuple(f"{_get_cluster_prefix(key)}-" for key in server_public_keys)
     own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(prefixes)}
-    last_path = max(receipts, key=lambda path: (receipts[path].version, path in own_receipts), default=None)
+    last_path = max(
+        (path for path, receipt in receipts.items() if not receipt.restore),
+        key=lambda path: (receipts[path].version, path in own_receipts),
+        default=None,
+    )
     if last_path and last_path not in own_receipts:
         failures.append(
             f"the newest receipt {last_path} lacks prefix={prefixes[-1]}, so it is another cluster's, "
