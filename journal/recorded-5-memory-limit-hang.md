@@ -25,3 +25,5 @@ Of 50 limits from 230 to 377 MB, none gave SIGSEGV (one before), and one gave an
 
 **Limits.** NumPy still crashes in the child, and under a limit a SIGSEGV with another cause gets the same message. Two threads that call SciPy's
 OpenBLAS at the same time need a second buffer, which is not reserved. Replicas and the other commands were not tried under a limit.
+
+**Still open.** Only `simulate` has the child process, so another command can end with SIGSEGV under a limit. tests/known_issues/test_ufunc_allocation.py shows that for `policy`, and is expected to fail.

@@ -36,3 +36,9 @@ every 50 episodes (40 seeds; the middle column has other seeds).
 
 **Cost.** From 10% missing, the check used to be nearly inactive, and now also refuses some good policies, as the table shows. `Actor` keeps the rewards of ten episodes.
 `fg_return_check` has one more field. It receives only returns, so C firmware must impute rewards itself.
+
+**Review.** The refusals of the good policy came partly from stale rewards: the fallback's last episodes were from before the jump.
+[field-11](field-11-stale-imputed-rewards.md) replaces this imputation, and has the current figures.
+
+**Still open.** With half of the returns missing, a gradually harmful policy acts in about a third of the episodes. A trial then has one complete pair on average.
+`Actor` reports `INVALID_REWARD` in that case. `test_gradual_harm_is_refused_with_half_of_the_returns_missing` in tests/known_issues/test_controller.py is expected to fail.

@@ -76,3 +76,26 @@ def test_newest_records_are_handled_in_order_after_a_block(handler):
 def test_record_is_written_before_an_immediate_exit():
     program = "from fleetgrad.agent.runtime import logger; logger.error('last')"
     assert subprocess.run([sys.executable, "-c", program], capture_output=True).stderr == b"last\n"
+
+
+def test_records_are_handled_at_the_task_limit(monkeypatch, handler):
+    def refuse_thread(_):
+        raise RuntimeError("can't start new thread")
+
+    handler.is_released.set()
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse_thread)
+        logger.error("first")
+        logger.error("second")
+    assert [record.getMessage() for record in handler.records] == ["first", "second"]
+
+
+def test_records_behind_a_slow_handler_are_written_before_the_exit():
+    program = """
+import logging, time
+from fleetgrad.agent.runtime import logger
+logger.addFilter(lambda _: time.sleep(0.4) or True)
+logger.error("first")
+logger.error("last")
+"""
+    assert subprocess.run([sys.executable, "-c", program], capture_output=True).stderr == b"first\nlast\n"

@@ -1,3 +1,4 @@
+import itertools
 import math
 from dataclasses import replace
 
@@ -7,7 +8,7 @@ import pytest
 from fleetgrad.agent.actor import Actor
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.return_estimator import ReturnEstimator
-from fleetgrad.protocol.messages import DeviceActivity
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 from tests.agent.test_actor import BASIS, OBSERVATION, create_policy
 
 POLICY = create_policy(1)
@@ -183,6 +184,144 @@ def test_gradual_harm_is_refused_with_missing_rewards_until_its_repair(step_weig
 
 def test_missing_reward_is_imputed_only_from_recent_episodes_of_equal_length():
     estimator = ReturnEstimator()
-    episodes = [[1, 1, -9], [1, 1, 5, 5], *[[2, 2, math.nan]] * 4, [2, math.nan, 0], [math.nan, math.nan, 0]]
-    expected = [-7, 12, -5, -5, -5, math.nan, 4, math.nan]
-    np.testing.assert_array_equal([estimator.add_episode(rewards) for rewards in episodes], expected)
+    episodes = [[2, 2, -9], [1, 1, 5, 5], *[[2, 2, math.nan]] * 8, [2, math.nan, 0], [math.nan, math.nan, 0]]
+    expected = [-5, 12, *[-5] * 7, 6, 4, math.nan]  # 6 has the mean of the other rewards
+    np.testing.assert_array_equal(
+        [estimator.add_episode(rewards, True).value for rewards in episodes], expected
+    )
+
+
+def run_steps(actor, returns, missing_index, records_nan=True, step_counts=(6,)):
+    """Like `run_episodes`, but the return is divided among steps, of which `missing_index` has no reward."""
+    decisions = []
+    for alternatives, step_count in zip(returns, itertools.cycle(step_counts)):
+        for step_index in range(step_count):
+            has_action = int(actor.select_action(POLICY, OBSERVATION) is not None)
+            if step_index != missing_index % step_count:
+                actor.record_reward(alternatives[has_action] / step_count)
+            elif records_nan:
+                actor.record_reward(math.nan)
+        actor.end_episode()
+        decisions.append(has_action)
+    return decisions
+
+
+@pytest.mark.parametrize("step_counts", [(6,), range(6, 13)], ids=["fixed", "variable"])
+@pytest.mark.parametrize(("missing_index", "records_nan"), [(2, True), (-1, False)])
+def test_reward_that_every_episode_lacks_does_not_disable_the_check(missing_index, records_nan, step_counts):
+    actor, arguments = Actor(BASIS, 0), (missing_index, records_nan, step_counts)
+    assert all(run_steps(actor, create_returns(-10, -7, 20), *arguments))
+    assert run_steps(actor, create_returns(-10, -30, 43), *arguments) == [1] * 3 + [0, 1] * 4 + [0] * 32
+    assert run_steps(actor, create_returns(-10, -7, 50), *arguments) == [0, 1] * 4 + [1] * 42
+
+
+@pytest.mark.parametrize(("step_count", "records_nan"), [(24, True), (24, False), (1, False)])
+def test_reward_that_every_episode_lacks_is_a_fault_until_its_repair(step_count, records_nan):
+    actor, faults = Actor(BASIS, 4), []
+    for alternatives in create_returns(-10, -7, 10):
+        run_steps(actor, [alternatives], -1, records_nan, [step_count])
+        faults.append(actor.source.fault)
+    assert faults == [DeviceFault.NONE] * 7 + [DeviceFault.INVALID_REWARD] * 3
+    assert not actor.source.has_gradient(1)
+    run_episodes(actor, create_returns(-10, -7, 8))
+    assert (actor.source.fault, actor.source.has_gradient(1)) == (DeviceFault.NONE, True)
+
+
+def test_imputed_reward_follows_a_shift_of_the_other_rewards():
+    estimator = ReturnEstimator()
+    estimator.add_episode([-1, -2, -1, -5], True)
+    assert estimator.add_episode([-11, -12, -11, math.nan], True) == (-49, False)
+
+
+@pytest.mark.parametrize("outlier", [1e9, -1e9])
+def test_outlier_is_not_imputed_if_another_episode_has_the_reward(outlier):
+    estimator = ReturnEstimator()
+    estimator.add_episode([-1, -2, -1, -5], True)
+    estimator.add_episode([-1, -2, -1, outlier], True)
+    assert estimator.add_episode([-1, -2, -1, math.nan], True) == (-9, False)
+
+
+OUTLIERS = [sign * magnitude for magnitude in (300, 1e9, 1e200) for sign in (1, -1)]
+
+
+def run_check(returns, reference_count=0):
+    """The device has no permission to act in the first `reference_count` episodes, which give no decision."""
+    check, decisions = ReturnCheck(), []
+    for fallback_return in returns[:reference_count, 0]:
+        check.record_reference(fallback_return)
+    for alternatives in returns[reference_count:]:
+        decisions.append(int(check.allows_policy))
+        check.record_episode(alternatives[decisions[-1]])
+    return decisions
+
+
+@pytest.mark.parametrize("outlier", OUTLIERS)
+@pytest.mark.parametrize(("good_count", "reference_count"), [(9, 0), (40, 0), (40, 40)])
+def test_outlier_in_any_episode_does_not_hide_a_harmful_policy(outlier, good_count, reference_count):
+    for outlier_index in range(good_count + 60):
+        returns = np.vstack([create_returns(-10, -7, good_count), create_returns(-10, -30, 120)])
+        returns[outlier_index] = outlier
+        decisions = run_check(returns, reference_count)[-120:]
+        assert sum(decisions) <= 25, outlier_index  # 15 without the outlier
+
+
+@pytest.mark.parametrize("outlier", OUTLIERS)
+def test_outlier_in_any_episode_does_not_refuse_a_good_policy(outlier):
+    for outlier_index in range(70):
+        returns = np.vstack([create_returns(-10, -7, 40), create_returns(-40, -30, 80)])
+        returns[outlier_index] = outlier
+        assert sum(run_check(returns)) >= 110, outlier_index  # two trials leave 112
+
+
+@pytest.mark.parametrize("outlier", OUTLIERS)
+def test_outlier_in_a_won_trial_does_not_hide_the_rest_of_a_decline(outlier):
+    means = np.pad(np.linspace((-6, -1), (-6, -10), 40), ((64, 120), (0, 0)), "edge")
+    for outlier_index in range(64, 104):
+        returns = np.random.default_rng(0).normal(means, 0.3)
+        returns[outlier_index] = outlier
+        assert sum(run_check(returns)[-40:]) == 4, outlier_index
+
+
+def test_outlier_that_wins_a_trial_as_its_only_pair_does_not_hide_a_harmful_policy():
+    returns = np.vstack([create_returns(-10, -7, 20), create_returns(-10, -30, 100)])
+    returns[63:69], returns[70] = math.nan, 1e9
+    assert run_check(returns)[71:] == [1] * 3 + [0, 1] * 4 + [0] * 32 + [0, 1] * 3
+
+
+@pytest.mark.parametrize("outlier", [1e9, -1e9])
+@pytest.mark.parametrize("outlier_indexes", [range(3, 100, 7), range(4), range(40, 70)], ids=str)
+def test_repeated_outliers_do_not_stay_in_the_reference(outlier, outlier_indexes):
+    returns = np.vstack([create_returns(-10, -7, 100), create_returns(-10, -30, 43)])
+    returns[outlier_indexes] = outlier
+    assert not any(run_check(returns, 100)[11:41])  # the trial starts within three episodes
+
+
+def run_profile(actor, returns, weights, missing_steps=(), policy=POLICY):
+    """`weights` divides a return among the steps. The fallback lacks the rewards of `missing_steps`."""
+    decisions = []
+    for alternatives in returns:
+        for step_index, weight in enumerate(weights):
+            has_action = int(actor.select_action(policy, OBSERVATION) is not None)
+            if has_action or step_index not in missing_steps:
+                actor.record_reward(weight * alternatives[has_action])
+        actor.end_episode()
+        decisions.append(has_action)
+    return decisions
+
+
+@pytest.mark.parametrize("incomplete_count", [4, 11, 83])
+@pytest.mark.parametrize("weights", [[0.2] * 5, [0, 0.05, 0.05, 0.1, 0.8]], ids=["flat", "peak"])
+def test_fallback_rewards_of_another_season_do_not_hide_a_harmful_policy(incomplete_count, weights):
+    actor, returns = Actor(BASIS, 0), create_returns(-20, -30, 83)
+    run_profile(actor, create_returns(-600, -600, 4), [0.6, 0.1, 0.1, 0.1, 0.1], (), None)
+    assert all(run_profile(actor, create_returns(-20, -10, 40), weights))
+    decisions = run_profile(actor, returns[:incomplete_count], weights, [0])
+    decisions += run_profile(actor, returns[incomplete_count:], weights)
+    assert decisions == [1] * 3 + ([0, 1] * 4 + [0] * 32) * 2
+
+
+def test_reward_that_only_the_policy_has_makes_the_fourth_fallback_estimate_partial():
+    estimator = ReturnEstimator()
+    estimator.add_episode([-1, -2, -5], is_policy=True)
+    estimates = [estimator.add_episode([-1, -2, math.nan], is_policy=False) for _ in range(4)]
+    assert estimates == [(-8, False)] * 3 + [(-8, True)]

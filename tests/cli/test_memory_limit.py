@@ -39,20 +39,19 @@ def test_rollout_stop_loads_no_scipy_blas_under_a_memory_limit():
     assert "scipy.linalg" not in result.stderr
 
 
-def start_limited_simulation(body):
-    """Run `body` as the `simulate` command under a memory limit."""
+def start_limited_simulation(body, command_name="simulate"):
+    """Run `body` as the command under a memory limit."""
     program = f"""
 import sys, types
 from fleetgrad.cli.main import main
-sys.modules["fleetgrad.cli.simulate"] = types.SimpleNamespace(application=lambda **_: exec({body!r}))
+sys.modules["fleetgrad.cli.{command_name}"] = types.SimpleNamespace(application=lambda **_: exec({body!r}))
 main()
 """
-    command = ["prlimit", f"--as={8 << 30}", "--core=0", sys.executable, "-c", program, "simulate"]
+    command = ["prlimit", f"--as={8 << 30}", "--core=0", sys.executable, "-c", program, command_name]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
 
-def test_failed_allocation_of_a_ufunc_buffer_is_reported():
-    process = start_limited_simulation("""
+FAILING_UFUNC_PROGRAM = """
 import ctypes, resource, numpy as np
 singles, doubles = np.ones((300, 300), np.float32), np.ones((300, 300))
 allocate = ctypes.CDLL(None).malloc
@@ -61,7 +60,11 @@ resource.setrlimit(resource.RLIMIT_AS, (1, 1))
 while allocate(30_000):
     pass
 doubles += singles
-""")
+"""
+
+
+def test_failed_allocation_of_a_ufunc_buffer_is_reported():
+    process = start_limited_simulation(FAILING_UFUNC_PROGRAM)
     assert "ran out of memory" in process.communicate(timeout=60)[1]
     assert process.returncode == 1
 

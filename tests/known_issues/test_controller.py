@@ -8,6 +8,7 @@ import pytest
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
+from tests.agent.test_return_check import run_check
 from tests.envs.test_homes import create_winter_problem
 
 
@@ -45,3 +46,12 @@ def test_plan_of_the_wrong_length_is_reported_without_a_time_zone(tmp_path):
     controller, date = create_controller(tmp_path), datetime.date(2024, 10, 27)  # Europe repeats an hour
     run_day(controller, None, create_plan(hour_count=25)._replace(date=date), range(17))
     assert controller.fault == DeviceFault.INVALID_PLAN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeat-3: a trial has too few complete pairs")
+def test_gradual_harm_is_refused_with_half_of_the_returns_missing():
+    means = np.pad(np.linspace((-3, -1), (-3, -3.9), 150), ((150, 365), (0, 0)), "edge")
+    rng = np.random.default_rng(0)
+    returns = rng.normal(means, 0.3, (20, *means.shape))
+    returns[rng.random(returns.shape) < 0.5] = np.nan
+    assert np.mean([run_check(rows)[300:] for rows in returns]) < 0.15  # a permanent refusal has 0.1

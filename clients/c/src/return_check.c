@@ -1,57 +1,119 @@
-#include <float.h>
 #include <math.h>
+#include <string.h>
 
 #include "fleetgrad.h"
 
-enum { MIN_EPISODE_COUNT = 8, AVERAGED_EPISODE_COUNT = 32, TRIAL_EPISODE_COUNT = 8, REFUSAL_EPISODE_COUNT = 32 };
-enum { PAIR_COUNT = TRIAL_EPISODE_COUNT / 2 };
+enum { MIN_EPISODE_COUNT = 8, TRIAL_EPISODE_COUNT = 2 * FG_TRIAL_PAIR_COUNT, REFUSAL_EPISODE_COUNT = 32 };
 
 /* Of Page's cumulative sum, in standard deviations of the returns. */
 #define DRIFT_ALLOWANCE 3.0
 #define MAX_DROP 5.0
 #define TRIAL_THRESHOLD 4.0
 
+/* Of an outlier's deviation from the median to the upper quartile of those deviations. */
+#define OUTLIER_RATIO 6.0
+/* A larger magnitude could overflow the variance, and counts as missing. */
+#define MAX_RETURN 1e150
+
 bool fg_allows_policy(const fg_return_check *check) {
     uint32_t count = check->remaining_count;
     return count == 0 || (count < TRIAL_EPISODE_COUNT && count % 2 == 1);
 }
 
+typedef struct {
+    double median, max_deviation; /* A value that is further from the median is an outlier. */
+    double mean, variance;
+} inlier_summary;
+
+/* Adds `value` to the `count` ascending values of `sorted`. */
+static void insert_sorted(double *sorted, uint32_t count, double value) {
+    for (; count > 0 && sorted[count - 1] > value; count--) sorted[count] = sorted[count - 1];
+    sorted[count] = value;
+}
+
+/* `count` is from 1 to FG_AVERAGED_EPISODE_COUNT. Up to a quarter of `values`, or one of three, can be outliers. */
+static inlier_summary summarize_inliers(const double *values, uint32_t count) {
+    double buffer[FG_AVERAGED_EPISODE_COUNT] = {0};
+    for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, values[i]);
+    double median = (buffer[(count - 1) / 2] + buffer[count / 2]) / 2;
+    for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, fabs(values[i] - median));
+    double max_deviation = OUTLIER_RATIO * buffer[count - 1 - (count + 1) / 4];
+    uint32_t inlier_count = 0;
+    for (uint32_t i = 0; i < count; i++)
+        if (fabs(values[i] - median) <= max_deviation) buffer[inlier_count++] = values[i] - median;
+    double offset = 0, variance = 0;
+    for (uint32_t i = 0; i < inlier_count; i++) offset += buffer[i];
+    offset /= inlier_count;
+    for (uint32_t i = 0; i < inlier_count; i++) variance += (buffer[i] - offset) * (buffer[i] - offset);
+    return (inlier_summary){median, max_deviation, median + offset, variance / inlier_count};
+}
+
+static double convert_return(double episode_return) {
+    return fabs(episode_return) <= MAX_RETURN ? episode_return : (double)NAN;
+}
+
 void fg_record_reference(fg_return_check *check, double episode_return) {
-    if (!isfinite(episode_return)) return;
-    if (check->episode_count < AVERAGED_EPISODE_COUNT) check->episode_count++;
-    double weight = 1.0 / check->episode_count, error = episode_return - check->mean;
-    check->mean += weight * error;
-    check->variance = (1 - weight) * (check->variance + weight * error * error);
-    if (check->episode_count < AVERAGED_EPISODE_COUNT) return;
+    if (isnan(convert_return(episode_return))) return;
+    bool was_full = check->episode_count == FG_AVERAGED_EPISODE_COUNT;
+    if (was_full) memmove(check->returns, check->returns + 1, --check->episode_count * sizeof(double));
+    check->returns[check->episode_count++] = episode_return;
+    inlier_summary inliers = summarize_inliers(check->returns, check->episode_count);
+    /* A standard deviation above max_deviation comes from returns that are now outliers. */
+    if (!was_full || sqrt(check->variance) > inliers.max_deviation) {
+        check->mean = inliers.mean;
+        check->variance = inliers.variance;
+    } else if (fabs(episode_return - inliers.median) <= inliers.max_deviation) {
+        double weight = 1.0 / FG_AVERAGED_EPISODE_COUNT, error = episode_return - check->mean;
+        check->mean += weight * error;
+        check->variance = (1 - weight) * (check->variance + weight * error * error);
+    }
+    if (check->episode_count < FG_AVERAGED_EPISODE_COUNT) return;
     double limit = check->mean - DRIFT_ALLOWANCE * sqrt(check->variance);
     if (!check->has_min_mean || limit > check->min_mean) check->min_mean = limit;
     check->has_min_mean = true;
 }
 
+/* A trial changes nothing if it has no complete pair, or if an outlier decides it. */
+static void end_trial(fg_return_check *check) {
+    double advantage_sum = 0;
+    for (uint32_t i = 0; i < check->pair_count; i++) advantage_sum += check->advantages[i];
+    bool is_lost = advantage_sum < 0;
+    if (check->pair_count > 0 && is_lost == (summarize_inliers(check->advantages, check->pair_count).mean < 0))
+        check->is_refused = is_lost;
+    else check->keeps_reference = true;
+    if (check->is_refused) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
+    if (check->is_refused || !check->keeps_reference) {
+        check->episode_count = check->delay_count = 0;
+        check->has_min_mean = !check->is_refused;
+        if (check->has_min_mean) check->min_mean = summarize_inliers(check->fallback_returns, check->pair_count).mean;
+    }
+    check->pair_count = 0;
+    check->pair_margin = 0;
+    check->decline_delay_count = FG_AVERAGED_EPISODE_COUNT;
+    check->keeps_reference = false;
+}
+
+/* Records an episode of a trial, or of the refusal before it. */
+static void record_trial_episode(fg_return_check *check, double episode_return) {
+    double advantage = episode_return - check->fallback_return;
+    /* A refusal's returns stay the reference if an incomplete trial is won. */
+    if (check->remaining_count > TRIAL_EPISODE_COUNT) fg_record_reference(check, episode_return);
+    else if (!fg_allows_policy(check)) check->fallback_return = episode_return;
+    else if (isfinite(advantage)) {
+        check->advantages[check->pair_count] = advantage + check->pair_margin;
+        check->fallback_returns[check->pair_count++] = check->fallback_return;
+    } else {
+        check->keeps_reference = true;
+        /* Firmware may never measure the fallback's returns, so the next trial waits. */
+        if (isfinite(episode_return)) check->delay_count = REFUSAL_EPISODE_COUNT;
+    }
+    if (--check->remaining_count == 0) end_trial(check);
+}
+
 void fg_record_episode(fg_return_check *check, double episode_return) {
+    episode_return = convert_return(episode_return);
     if (check->remaining_count > 0) {
-        double advantage = episode_return - check->fallback_return;
-        if (!fg_allows_policy(check)) check->fallback_return = episode_return;
-        else if (isfinite(advantage)) {
-            check->policy_advantage += advantage + check->pair_margin;
-            check->fallback_sum += check->fallback_return;
-        } else {
-            check->keeps_reference = true;
-            /* Firmware may never measure the fallback's returns, so the next trial waits. */
-            if (isfinite(episode_return)) check->delay_count = REFUSAL_EPISODE_COUNT;
-        }
-        /* Without a complete pair of returns, the refusal stays. */
-        if (--check->remaining_count == TRIAL_EPISODE_COUNT) check->policy_advantage = -DBL_MIN;
-        if (check->remaining_count > 0) return;
-        if (check->policy_advantage < 0) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
-        if (check->remaining_count || !check->keeps_reference) {
-            check->episode_count = check->delay_count = 0;
-            check->has_min_mean = check->remaining_count == 0;
-            check->min_mean = check->fallback_sum / PAIR_COUNT;
-        }
-        check->policy_advantage = check->fallback_sum = check->pair_margin = 0;
-        check->decline_delay_count = AVERAGED_EPISODE_COUNT;
-        check->keeps_reference = false;
+        record_trial_episode(check, episode_return);
         return;
     }
     if (check->episode_count >= MIN_EPISODE_COUNT && isfinite(episode_return)) {
@@ -64,7 +126,7 @@ void fg_record_episode(fg_return_check *check, double episode_return) {
     }
     if (check->delay_count > 0) check->delay_count--;
     if (check->decline_delay_count > 0) check->decline_delay_count--;
-    bool has_declined = check->episode_count == AVERAGED_EPISODE_COUNT && check->mean < check->min_mean;
+    bool has_declined = check->episode_count == FG_AVERAGED_EPISODE_COUNT && check->mean < check->min_mean;
     if (check->delay_count > 0) {
         if (check->cumulative_drop > TRIAL_THRESHOLD) check->cumulative_drop = TRIAL_THRESHOLD;
     } else if (check->cumulative_drop > TRIAL_THRESHOLD || (has_declined && check->decline_delay_count == 0)) {

@@ -19,12 +19,14 @@ from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.heads import SampleArray
 from fleetgrad.policy.network import sample_actions, select_actions
-from fleetgrad.protocol.messages import DeviceActivity
+from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
 _MAX_FAULTY_STEP_FRACTION = 0.1
 """With more `FAULTY` steps, an episode's return is partly that of the fallback."""
+_INCOMPLETE_EPISODE_LIMIT = 8
+"""This many consecutive episodes that lack a reward are a fault, because none of them enters a gradient."""
 _POLICY_ACTIVITIES = {DeviceActivity.LATEST_VERSION, DeviceActivity.OLDER_VERSION}
 
 logger = get_logger(__name__)
@@ -62,8 +64,9 @@ class Actor:
         self._batch: list[list[_Step]] = []
         """The episodes so far, including the current one. Empty while the actor does not explore."""
         self._has_batch_fault = False
+        self._incomplete_episode_count = 0
         self._check = ReturnCheck()
-        self._policy_estimator, self._fallback_estimator = ReturnEstimator(), ReturnEstimator()
+        self._estimator = ReturnEstimator()
         self._input_check = InputCheck()
         self._rewards: list[float] = []
         self._activities: Counter[DeviceActivity] = Counter()
@@ -117,15 +120,19 @@ class Actor:
     def record_reward(self, reward: float) -> None:
         """Give the reward of the last step, even of a fallback. An episode with a missing one is left out."""
         if self._rewards:
-            self._rewards[-1] = reward
+            self._rewards[-1] = float(reward)
             self._input_check.record_reward(reward)
         if self._batch:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
         self._record_return()
+        is_complete = DeviceActivity.OFF in self._activities or all(map(math.isfinite, self._rewards))
+        self._incomplete_episode_count = 0 if is_complete else self._incomplete_episode_count + 1
         self._rewards, self._activities = [], Counter()
         fault = self._input_check.end_episode()
+        if not fault and self._incomplete_episode_count >= _INCOMPLETE_EPISODE_LIMIT:
+            fault = DeviceFault.INVALID_REWARD
         if fault and fault != self.source.fault:
             logger.error("the actor withholds its gradients: fault=%s", fault.name)
         self.source.fault = fault
@@ -144,15 +151,15 @@ class Actor:
         activities = set(self._activities)
         valid_activities = activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
         if activities == {DeviceActivity.OFF}:
-            self._check.record_reference(self._fallback_estimator.add_episode(self._rewards))
+            self._check.record_reference(self._estimator.add_episode(self._rewards, is_policy=False).value)
         elif activities == {DeviceActivity.REFUSING}:
-            episode_return = self._fallback_estimator.add_episode(self._rewards)
-            is_partial = not math.isfinite(episode_return) and any(map(math.isfinite, self._rewards))
-            self._check.record_episode(episode_return, is_partial)
+            self._check.record_episode(*self._estimator.add_episode(self._rewards, is_policy=False))
         elif valid_activities and valid_activities <= _POLICY_ACTIVITIES:
-            episode_return = self._policy_estimator.add_episode(self._rewards)
+            episode_return, is_partial = self._estimator.add_episode(self._rewards, is_policy=True)
             faulty_fraction = self._activities[DeviceActivity.FAULTY] / self._activities.total()
-            self._check.record_episode(episode_return, faulty_fraction > _MAX_FAULTY_STEP_FRACTION)
+            self._check.record_episode(
+                episode_return, is_partial or faulty_fraction > _MAX_FAULTY_STEP_FRACTION
+            )
 
     def _set_activity(self, activity: DeviceActivity) -> None:
         self.source.activity = activity

@@ -1,12 +1,13 @@
 """Loggers whose handlers cannot block the control loop, or keep the agent's thread from a stop."""
 
-import contextlib
+import atexit
 import logging
 import os
 import threading
 from collections import deque
 
 _HANDLER_TIMEOUT_SECONDS = 0.25
+_EXIT_TIMEOUT_SECONDS = 10.0
 _MAX_PENDING_RECORD_COUNT = 1000
 
 
@@ -20,6 +21,7 @@ class _RecordDispatcher(logging.Filter):
         super().__init__()
         self._reset_state()
         os.register_at_fork(after_in_child=self._reset_state)
+        atexit.register(self._wait_for_records)  # runs before `logging.shutdown`
 
     def _reset_state(self) -> None:
         self._lock = threading.RLock()  # a signal handler may log
@@ -30,15 +32,26 @@ class _RecordDispatcher(logging.Filter):
         """Queue `record`, and wait for it if it is the only one, so that an exit right after it keeps it."""
         if threading.current_thread() is self._thread:
             return True
-        with contextlib.suppress(RuntimeError):  # if no thread can start, the next record tries again
-            with self._lock:
-                self._records.append(record)
-                if self._thread and self._thread.is_alive():
-                    return False
-                self._thread = thread = threading.Thread(target=self._handle_records, name="log", daemon=True)
+        with self._lock:
+            self._records.append(record)
+            if self._thread and self._thread.is_alive():
+                return False
+            self._thread = thread = threading.Thread(target=self._handle_records, name="log", daemon=True)
+            try:
                 thread.start()
+            except RuntimeError:  # the process is at its task limit, so these handlers have no timeout
+                self._thread = thread = threading.current_thread()
+        if thread is threading.current_thread():
+            self._handle_records()
+        else:
             thread.join(_HANDLER_TIMEOUT_SECONDS)
         return False
+
+    def _wait_for_records(self) -> None:
+        with self._lock:
+            thread = self._thread
+        if thread:
+            thread.join(_EXIT_TIMEOUT_SECONDS)
 
     def _take_record(self) -> logging.LogRecord | None:
         with self._lock:
@@ -53,6 +66,9 @@ class _RecordDispatcher(logging.Filter):
                 logging.getLogger(record.name).handle(record)
             except Exception:  # `FileHandler` raises if it cannot open its file
                 logging.Handler().handleError(record)
+            except BaseException:  # after a `KeyboardInterrupt`, the caller's thread is still alive
+                self._thread = None
+                raise
 
 
 _DISPATCHER = _RecordDispatcher()
