@@ -7,6 +7,8 @@ import signal
 _BLAS_LIBRARY_BYTES = 80 << 20
 """Bounds what SciPy's OpenBLAS and its dependencies map while they load."""
 _BLAS_BUFFER_BYTES = 34 << 20
+_SI_KERNEL = 0x80
+"""The `si_code` of a terminal's signal, which reaches the whole process group."""
 
 
 def has_memory_limit() -> bool:
@@ -49,7 +51,7 @@ def continue_in_child_process() -> None:
         return
     while not (result := os.waitpid(child_pid, os.WNOHANG))[0]:
         received = signal.sigwaitinfo(signals)
-        if received.si_signo != signal.SIGCHLD and received.si_pid:  # a terminal signals both processes
+        if received.si_signo != signal.SIGCHLD and received.si_code != _SI_KERNEL:
             os.kill(child_pid, received.si_signo)
     exit_code = os.waitstatus_to_exitcode(result[1])
     if exit_code == -signal.SIGSEGV:

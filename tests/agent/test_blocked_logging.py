@@ -9,7 +9,7 @@ import pytest
 
 from fleetgrad.agent.building import Readings
 from fleetgrad.agent.runtime import logger
-from tests.agent.test_callbacks import assert_runtime_follows_the_cluster, raise_error
+from tests.agent.test_callbacks import assert_runtime_follows_the_cluster, raise_error, refuse_thread
 from tests.agent.test_controller_inputs import create_controller, create_plan
 
 
@@ -79,9 +79,6 @@ def test_record_is_written_before_an_immediate_exit():
 
 
 def test_records_are_handled_at_the_task_limit(monkeypatch, handler):
-    def refuse_thread(_):
-        raise RuntimeError("can't start new thread")
-
     handler.is_released.set()
     with monkeypatch.context() as patch:
         patch.setattr(threading.Thread, "start", refuse_thread)

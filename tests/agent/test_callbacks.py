@@ -31,6 +31,10 @@ def raise_exit(*arguments):
     raise SystemExit
 
 
+def refuse_thread(_):
+    raise RuntimeError("can't start new thread")
+
+
 def serve_requests(gateway, udp_socket, is_complete):
     deadline = time.monotonic() + 30
     while not is_complete():
@@ -41,7 +45,9 @@ def serve_requests(gateway, udp_socket, is_complete):
                 udp_socket.sendto(reply, address)
 
 
-def assert_runtime_follows_the_cluster(directory, source=None, listener=None, is_ready=lambda: True):
+def assert_runtime_follows_the_cluster(
+    directory, source=None, listener=None, is_ready=lambda: True, after_start=lambda: None
+):
     world = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1)
     gateway, version = ScriptedGateway(world), update_job(world, PROVISIONED)
 
@@ -60,6 +66,7 @@ def assert_runtime_follows_the_cluster(directory, source=None, listener=None, is
         with AgentRuntime(
             identity, directory, basis, source, compute_seconds=0.01, listener=listener
         ) as runtime:
+            after_start()
             serve_until((version, True))
             world.commit_entry(create_rollback(world.archive, 0, "test"))
             serve_until((version + 1, True))
@@ -202,3 +209,15 @@ def test_blocked_write_suspends_the_permission(tmp_path, monkeypatch):
             finally:
                 is_released.set()
             serve_requests(gateway, udp_socket, lambda: runtime.policy.may_act)
+
+
+def test_first_callbacks_run_at_the_task_limit(tmp_path, monkeypatch):
+    listener, permissions, requests = AgentListener(), [], []
+    listener.record_permission = lambda *arguments: permissions.append(arguments)
+    assert_runtime_follows_the_cluster(
+        tmp_path,
+        SimpleNamespace(provide_gradient=requests.append),
+        listener,
+        is_ready=lambda: requests and permissions,
+        after_start=lambda: monkeypatch.setattr(threading.Thread, "start", refuse_thread),
+    )

@@ -4,6 +4,7 @@ import asyncio
 import random
 import select
 import socket
+import threading
 from dataclasses import replace
 
 import pytest
@@ -16,6 +17,7 @@ from fleetgrad.agent.transports import HttpTransport, UdpTransport
 from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.simulation.sockets import open_shared_transport
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
+from tests.agent.test_callbacks import refuse_thread
 
 REQUESTS = [bytes([index]) * 100 for index in range(3)]
 
@@ -54,6 +56,18 @@ def test_transport_reports_every_request_to_a_closed_port(closed_replica, transp
     assert {transport.receive_reply(30) for _ in REQUESTS} == set(map(Undelivered, REQUESTS))
     assert transport.receive_reply(0) is None
     transport.close()
+
+
+def test_http_request_is_sent_at_the_task_limit_while_another_replica_hangs(closed_replica, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        transport = HttpTransport(
+            [replace(closed_replica, http_port=server.getsockname()[1]), closed_replica]
+        )
+        monkeypatch.setattr(threading.Thread, "start", refuse_thread)
+        transport.send_request(Transmission(0, REQUESTS[0]))
+        transport.send_request(Transmission(1, REQUESTS[1]))
+        assert transport.receive_reply(30) == Undelivered(REQUESTS[1])
+        transport.close()
 
 
 def test_queued_error_does_not_fail_a_request_to_another_replica(closed_replica):

@@ -82,3 +82,37 @@ for _ in range(600):
     process.send_signal(signal_number)
     assert process.communicate(timeout=30) == ("", "")  # a remaining process would keep the pipes open
     assert process.returncode == (130 if signal_number == signal.SIGINT else -signal_number)
+
+
+def test_signal_without_a_sender_pid_is_forwarded():
+    """A signal from outside the PID namespace has `si_pid` 0."""
+    program = """
+import os, signal, time, types
+from fleetgrad.memory_limit import continue_in_child_process
+wait_for_signal = signal.sigwaitinfo
+def remove_sender(signals):
+    received = wait_for_signal(signals)
+    return types.SimpleNamespace(si_signo=received.si_signo, si_code=received.si_code, si_pid=0)
+signal.sigwaitinfo = remove_sender
+continue_in_child_process()
+os.kill(os.getppid(), signal.SIGTERM)
+time.sleep(20)
+"""
+    command = ["prlimit", f"--as={8 << 30}", sys.executable, "-c", program]
+    assert subprocess.run(command).returncode == -signal.SIGTERM
+
+
+def test_duplicate_sigint_under_a_memory_limit_keeps_the_result():
+    process = start_limited_simulation("""
+from fleetgrad.cli import runs
+from fleetgrad.config.scenario import Scenario
+def start_run(report_progress):
+    from signal import SIGINT, raise_signal
+    report_progress(None)
+    raise_signal(SIGINT)
+    raise_signal(SIGINT)
+runs.show_progress = lambda *_: __import__("contextlib").nullcontext(lambda _: None)
+runs.print_run_result = lambda *_: print("result", flush=True)
+runs.run_scenario(Scenario(), start_run, None, False)
+""")
+    assert process.communicate(timeout=60)[0] == "result\n"

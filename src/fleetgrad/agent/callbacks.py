@@ -66,13 +66,16 @@ class CallbackWorker(Generic[Result]):
         self._condition = threading.Condition()
         self._thread = threading.Thread(target=self._run_callbacks, name=name, daemon=True)
 
+    def start_thread(self) -> None:
+        if self._thread.ident is None:
+            self._thread.start()
+
     def start_callback(self, callback: Callable[[], Result | None], is_required: bool = False) -> None:
         """Queue `callback`, and wait for it if it is the only one.
 
         Beyond `max_pending_count` it is skipped, unless `is_required`.
         """
-        if self._thread.ident is None:
-            self._thread.start()
+        self.start_thread()
         with self._condition:
             if is_required or self._pending_count < self._max_pending_count:
                 self._pending_count += 1

@@ -95,7 +95,8 @@ class AgentRuntime:
             listener_worker = CallbackWorker[None](
                 "listener", _MAX_CALLBACK_WAIT_SECONDS, _MAX_PENDING_EVENT_COUNT
             )
-            for worker in (self._worker, self._status_worker, listener_worker):
+            self._workers = (self._worker, self._status_worker, listener_worker)
+            for worker in self._workers:
                 resources.callback(worker.close)
             self._agent = Agent(
                 identity,
@@ -112,6 +113,8 @@ class AgentRuntime:
     def __enter__(self) -> Self:
         if self._is_stopping.is_set():
             raise FleetgradError("this AgentRuntime has exited and cannot be entered again; create a new one")
+        for worker in self._workers:
+            worker.start_thread()  # the process may be at its task limit by the first callback
         transmissions = []
         with self._log_failure():
             transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`

@@ -8,7 +8,8 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Protocol
 
 from fleetgrad.agent.channel import (
@@ -32,6 +33,7 @@ from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
 _MAX_READ_COUNT = 64
 _FIRST_RETRANSMISSION_SECONDS = 6.0
 _RETRANSMITTED_HEADER_SIZE = 240
+_MAX_QUEUED_EXCHANGE_COUNT = 8
 _MAX_RESPONSE_SIZE = MAX_PARTS_PER_REQUEST * (2 + MAX_DATAGRAM_SIZE)
 
 logger = get_logger(__name__)
@@ -138,7 +140,10 @@ class UdpTransport:
 
 
 class HttpTransport:
-    """One connection and thread per exchange: the gateway or a NAT drops an idle one within a window."""
+    """One connection and thread per exchange: the gateway or a NAT drops an idle one within a window.
+
+    Each replica also has a reserve thread, which runs its exchanges in order while no other thread can start.
+    """
 
     def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
         self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
@@ -146,6 +151,9 @@ class HttpTransport:
         self.routes = [Route(replica.host, replica.http_port) for replica in replicas]
         self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
+        self._reserve_queues = [queue.SimpleQueue[Callable[[], None] | None]() for _ in replicas]
+        for exchanges in self._reserve_queues:
+            threading.Thread(target=_run_queued_exchanges, args=[exchanges], daemon=True).start()
 
     @property
     def has_reply(self) -> bool:
@@ -155,7 +163,12 @@ class HttpTransport:
         replica_index, datagram = transmission
         endpoints = _choose_endpoints(self.routes[replica_index], datagram)
         for endpoint in endpoints:
-            threading.Thread(target=self._run_exchange, args=(*transmission, endpoint), daemon=True).start()
+            exchange = partial(self._run_exchange, *transmission, endpoint)
+            try:
+                threading.Thread(target=exchange, daemon=True).start()
+            except RuntimeError:  # the process is at its task limit
+                if (exchanges := self._reserve_queues[replica_index]).qsize() < _MAX_QUEUED_EXCHANGE_COUNT:
+                    exchanges.put(exchange)
         if len(endpoints) > 1:
             self._retransmitted_sizes.put(len(datagram) + sum(self.overhead))
 
@@ -170,6 +183,8 @@ class HttpTransport:
 
     def close(self) -> None:
         """Exchanges in flight end by themselves."""
+        for exchanges in self._reserve_queues:
+            exchanges.put(None)
 
     def _run_exchange(self, replica_index: int, datagram: bytes, endpoint: Endpoint) -> None:
         route, nonce = self.routes[replica_index], read_own_nonce(datagram)
@@ -189,6 +204,14 @@ class HttpTransport:
         self._retransmitted_sizes.put(retransmission_count * exchange_size)
         for reply in replies:
             self._replies.put(reply)
+
+
+def _run_queued_exchanges(exchanges: queue.SimpleQueue[Callable[[], None] | None]) -> None:
+    while exchange := exchanges.get():
+        try:
+            exchange()
+        except Exception:  # no thread could replace this one
+            logger.exception("an HTTP exchange failed")
 
 
 def _choose_endpoints(route: Route, datagram: bytes) -> list[Endpoint]:

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -16,12 +17,15 @@ from fleetgrad.cli.output import print_result
 from fleetgrad.cli.progress import show_progress
 from fleetgrad.config.scenario import Scenario, load_scenario
 from fleetgrad.errors import InputError
+from fleetgrad.memory_limit import has_memory_limit
 
 if TYPE_CHECKING:  # `--help` does not wait for the simulator's imports
     from fleetgrad.simulation.progress import Progress, ProgressCallback, RunResult
 
 _MIN_FREE_BYTES = 2 * 2**20
 """The default policy, its report and the plot take about half of this."""
+_DUPLICATE_SIGNAL_SECONDS = 1.0
+"""Under a memory limit, a signal to the process group also arrives through the parent process."""
 
 
 def create_output_directory(path: Path | None) -> Path | None:
@@ -77,10 +81,14 @@ def run_scenario(
 
     A further SIGINT, or any signal before the first round has ended, exits at once without a result.
     """
-    has_progress, exit_code = False, 0
+    has_progress, exit_code, duplicate_deadline = False, 0, 0.0
 
     def handle_signal(signal_number: int, _: object) -> None:
-        nonlocal exit_code
+        nonlocal exit_code, duplicate_deadline
+        if time.monotonic() < duplicate_deadline:
+            return
+        if has_memory_limit():
+            duplicate_deadline = time.monotonic() + _DUPLICATE_SIGNAL_SECONDS
         # `timeout` sends SIGTERM twice, to the process and to its group.
         if not has_progress or (exit_code and signal_number == signal.SIGINT):
             sys.exit(128 + signal_number)

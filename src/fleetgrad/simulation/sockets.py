@@ -71,6 +71,7 @@ async def open_shared_transport(
     with contextlib.ExitStack() as stack:
         if kind == "http":
             http_transport = HttpTransport(replicas)
+            stack.callback(http_transport.close)
             shared = SharedTransport([http_transport], time_scale)
             stack.callback(loop.create_task(_poll_http_replies(shared, http_transport)).cancel)
         else:
