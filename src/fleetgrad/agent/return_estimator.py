@@ -24,7 +24,7 @@ class ReturnEstimator:
     """Imputes a missing reward from the same step of recent episodes of equal length.
 
     A reward that the policy's episodes lack comes from the fallback's, and the reverse. That hides their
-    difference, so the estimate is partial if the gap persists. If both lack it, the episode's mean replaces it.
+    difference, so the estimate is partial if the gap persists. If both lack it, the mean reward is used.
     """
 
     def __init__(self) -> None:
