@@ -68,7 +68,11 @@ class ArchiveCluster:
         )
 
     def run_command(self, *arguments, operator=0):
-        return run_command(self.operators[operator], *arguments)
+        """Operator 1 has another account, so a restore does not find the copies of its receipts."""
+        with self._monkeypatch.context() as patch:
+            if operator == 1:
+                patch.setenv("XDG_STATE_HOME", str(self.root / "other-account"))
+            return run_command(self.operators[operator], *arguments)
 
     def write_devices(self, site_by_name):
         rows = [f"{name},{os.urandom(32).hex()},{site}" for name, site in site_by_name.items()]

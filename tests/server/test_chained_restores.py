@@ -102,6 +102,17 @@ def test_receipt_that_was_written_after_a_move_fails_the_restore(cluster):
     assert cluster.restore_backup(backup_directory, operators=[0])["reapplied_revocation_count"] == 1
 
 
+@pytest.mark.parametrize("is_survivor", [False, True])
+def test_restore_applies_the_copies_from_another_directory_of_the_same_cluster(cluster, is_survivor):
+    backup_directory = cluster.create_backup() if is_survivor else create_backup(cluster)
+    cluster.operators.append(cluster.operators[1])
+    cluster.run_command("agents", "revoke", "a", operator=2)
+    cluster.run_command(*create_rotation("b"), operator=2)
+    expected_state = cluster.read_state()
+    cluster.restore_backup(backup_directory, operators=[])
+    assert cluster.read_state() == expected_state
+
+
 def test_receipts_of_a_deleted_trial_are_not_applied(cluster):
     backup_directory = create_backup(cluster)
     move_cluster(cluster)

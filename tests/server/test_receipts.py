@@ -16,6 +16,7 @@ from fleetgrad.deployment import backup, creation
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.client.receipts import list_copy_directories
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.operator_harness import ArchiveCluster
 
@@ -37,7 +38,9 @@ def list_receipts(cluster):
 
 
 def downgrade_receipts(cluster, version_errors={}):  # noqa: B006
-    """Rewrite the receipts as release 0.6.0 wrote them. `version_errors` is by `head_index`."""
+    """Rewrite the receipts as 0.6.0 wrote them, without copies. `version_errors` is by `head_index`."""
+    for directory in list_copy_directories([cluster.public_key]):
+        shutil.rmtree(directory)
     for path in list_receipts(cluster):
         fields = msgspec.msgpack.decode(path.read_bytes())
         for name in ("reuses_keys", "rollout_labels", "restore"):
@@ -329,13 +332,12 @@ def test_keyless_rollout_receipts_without_a_partial_share_need_no_key(tmp_path, 
     assert cluster.restore_backup(backup_directory)["skipped_receipts"] == []
 
 
-def test_key_reuse_in_a_receipt_without_reuses_keys_fails_the_restore(cluster, monkeypatch):
+def test_key_reuse_in_a_receipt_without_reuses_keys_fails_the_restore(cluster):
     backup_directory, first_key = cluster.create_backup(), cluster.read_state()[0]["a"].public_key
     cluster.run_command(*create_rotation())
     cluster.restore_backup(backup_directory)
     cluster.run_command("agents", "rotate-key", "a", "--public-key", first_key, "--reuse-keys")
     downgrade_receipts(cluster)
-    monkeypatch.setenv("XDG_STATE_HOME", str(cluster.root / "empty"))  # a restore of 0.6.0 leaves no receipt
     with pytest.raises(InputError, match="the key of 'a'"):
         cluster.restore_backup(backup_directory)
 

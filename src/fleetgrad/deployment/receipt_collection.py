@@ -92,11 +92,11 @@ def _read_directories(
     )
 
 
-def _select_later_epochs(archive: Archive, receipts: dict[Path, Receipt]) -> dict[Path, Receipt]:
-    """Return the receipts of the clusters that were restored after the start of `archive`'s epoch."""
-    epochs = order_receipts(receipts.values(), archive.state)[1][1:]
-    receipt_ids = {id(receipt) for epoch in epochs for receipt in epoch}
-    return {path: receipt for path, receipt in receipts.items() if id(receipt) in receipt_ids}
+def _split_later_paths(archive: Archive, receipts: dict[Path, Receipt]) -> tuple[set[Path], set[Path]]:
+    """Return the paths of the receipts after `archive`: those of its own cluster, and of restored ones."""
+    paths = {id(receipt): path for path, receipt in receipts.items()}
+    own_epoch, *epochs = order_receipts(receipts.values(), archive.state)[1]
+    return {paths[id(r)] for r in own_epoch}, {paths[id(r)] for epoch in epochs for r in epoch}
 
 
 def add_later_public_keys(
@@ -134,7 +134,7 @@ def _read_with_source(
     expected_items = dict.fromkeys(copy_paths, read_items)
     if _is_source_present(source):
         # A restored cluster that used this path has since been replaced by the backup's own.
-        later_paths = _select_later_epochs(archive, files.receipts).keys()
+        later_paths = _split_later_paths(archive, files.receipts)[1]
         omitted_paths = later_paths - {path for path, _ in passed_items.values()}
         files = files._replace(receipts={p: r for p, r in files.receipts.items() if p not in omitted_paths})
     else:
@@ -153,7 +153,7 @@ def _read_with_source(
 def collect_receipts(
     archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
 ) -> ReceiptFiles:
-    """Read `directories` and the directory that took the backup, and report evidence of further receipts."""
+    """Read `directories`, the directory that took the backup and this user's copies, and report omissions."""
     for directory in directories:
         if not directory.is_dir():
             raise InputError(f"receipts={directory} is not a directory")
@@ -164,11 +164,14 @@ def collect_receipts(
     read_names = {path.name for path in files.receipts}
     all_keys = add_later_public_keys(archive, (), public_keys)
     copies = _read_directories(archive, list_copy_directories(all_keys), all_keys).receipts
-    copies = {p: r for p, r in _select_later_epochs(archive, copies).items() if p.name not in read_names}
-    # A restore's own receipt only stops the devices, so it applies without its cluster's directory.
+    own_paths, restored_paths = _split_later_paths(archive, copies)
+    copies = {path: receipt for path, receipt in copies.items() if path.name not in read_names}
+    # A restored cluster may have been a test, so only its restore's own receipt, a stop, applies unasked.
+    applied_paths = own_paths | {path for path in restored_paths & copies.keys() if copies[path].restore}
+    omitted_paths = restored_paths - applied_paths
     return files._replace(
-        receipts=files.receipts | {path: receipt for path, receipt in copies.items() if receipt.restore},
-        omitted_receipts={path: receipt for path, receipt in copies.items() if not receipt.restore},
+        receipts=files.receipts | {path: r for path, r in copies.items() if path in applied_paths},
+        omitted_receipts={path: r for path, r in copies.items() if path in omitted_paths},
     )
 
 
