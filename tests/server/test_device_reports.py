@@ -1,5 +1,7 @@
 import asyncio
+import contextlib
 import time
+import zlib
 from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
@@ -11,7 +13,8 @@ from aiohttp.test_utils import make_mocked_request
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
-from fleetgrad.server.gateway.peer_api import REPORT_RECORD
+from fleetgrad.server.admin.monitoring.lease_bounds import LeaseBounds
+from fleetgrad.server.gateway.peer_api import REPORT_RECORD, ReportBatch
 
 LATEST, REFUSING = DeviceActivity.LATEST_VERSION, DeviceActivity.REFUSING
 RECORDS = {
@@ -21,7 +24,9 @@ RECORDS = {
 
 
 def list_activities(reports):
-    devices = reports.add_reports([DeviceRecord("", index, False, {}, "") for index in range(1, 5)], 1.0)
+    devices = reports.add_reports(
+        [DeviceRecord("", index, False, {}, "") for index in range(1, 5)], 1.0, LeaseBounds()
+    )
     return [(device.activity, device.is_online) for device in devices]
 
 
@@ -74,9 +79,34 @@ def test_peer_whose_clock_was_set_back_replaces_no_newer_report(reports, tmp_pat
                 f"{DeviceReports.__module__}.time", SimpleNamespace(time=lambda: time.time() - 7000)
             )
             response = await reports.serve_records(make_mocked_request("GET", url))
-        return msgspec.msgpack.decode(response.body)
+        return msgspec.msgpack.decode(response.body, type=ReportBatch)
 
     copy = DeviceReports(tmp_path / "other", [], fetch_bytes, ["/peer"])
     copy.add_records(np.array([(2, 600, 0x600, REFUSING, 0)], REPORT_RECORD).tobytes(), time.time())
     asyncio.run(copy.collect_reports())
     assert list_activities(copy)[1:3] == [("refusing", True), ("off", False)]
+
+
+def test_file_of_release_0_6_0_is_read(tmp_path):
+    rows = np.array([(time.time(), 0, 0, 0), (time.time(), 0x600, REFUSING, 0)], "<f8,<u4,u1,u1")
+    (tmp_path / "reports").write_bytes(zlib.compress(rows.tobytes()))
+    assert list_activities(DeviceReports(tmp_path / "reports", [], None))[0] == ("refusing", True)
+
+
+def test_collected_reports_outlast_a_shutdown(tmp_path):
+    async def fetch_bytes(_):
+        return np.array([(1, 0, 0x700, 1, 0)] * path.exists(), REPORT_RECORD).tobytes()
+
+    async def collect_and_stop():
+        reports = DeviceReports(path, ["worker"], fetch_bytes)
+        task = asyncio.create_task(reports.follow_reports())
+        while not await asyncio.to_thread(path.exists):
+            assert not task.done()
+        await reports.collect_reports()
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    path = tmp_path / "reports"
+    asyncio.run(collect_and_stop())
+    assert DeviceReports(path, [], None).list_online(1, 1.0) == [1]

@@ -39,7 +39,9 @@ class Worker:
         self.replies = []
         """To all requests, in the order of their sending."""
         self.follower = ArchiveFollower(path)
-        self.service = GatewayService(self.follower, self.log, SERVER_PRIVATE_KEY)
+        self.service = GatewayService(
+            self.follower, self.log, SERVER_PRIVATE_KEY, path.with_name("reports"), ""
+        )
 
     def send_request(self, receive=None, **fields):
         replies, client = [], self.client

@@ -119,6 +119,9 @@ class ReplicaConfig(Section, frozen=True):
     def device_reports_path(self) -> Path:
         return self.data_path / "device-reports"
 
+    def get_worker_reports_path(self, worker_index: int) -> Path:
+        return self.data_path / f"gateway-{worker_index}-reports"
+
     @property
     def releases_path(self) -> Path:
         return self.data_path / "releases.json"

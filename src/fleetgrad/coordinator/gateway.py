@@ -253,9 +253,9 @@ class Gateway:
         """A report implies that the device was sent its permission, so a refused fetch must leave none."""
         session = exchange.session
         if exchange.request.fetch is not None:
-            session.record_fetch(exchange.request, may_act, now)
+            session.record_fetch(exchange.request, may_act, now, self._applied_index)
         if session.is_revoked:
-            session.record_revocation(now)
+            session.record_revocation(now, self._applied_index)
 
     def _find_newer_settings(self, request: Request) -> DeviceSettings | None:
         settings = self._committed.state.device_settings

@@ -138,8 +138,13 @@ def find_share(rollout: Rollout | None, labels: Mapping[str, str]) -> LabelShare
     return LabelShare({}, rollout.fraction if rollout else 1.0)
 
 
+def compute_threshold(key: bytes, agent_id: int) -> int:
+    """Return a uniform 64-bit number. The device acts if that is below its share times 2**64."""
+    digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=key, digest_size=8).digest()
+    return int.from_bytes(digest, "little")
+
+
 def may_device_act(rollout: Rollout | None, agent_id: int, labels: Mapping[str, str]) -> bool:
     if rollout is None:
         return True
-    digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=rollout.key, digest_size=8).digest()
-    return int.from_bytes(digest, "little") < find_share(rollout, labels).fraction * 2**64
+    return compute_threshold(rollout.key, agent_id) < find_share(rollout, labels).fraction * 2**64

@@ -6,6 +6,7 @@ None of this is needed for safety. At-most-once application rests on the committ
 import sys
 from collections import OrderedDict
 from collections.abc import Iterable
+from itertools import chain
 
 import msgspec
 
@@ -39,6 +40,7 @@ class Session:
         "next_refusal_time",
         "public_key",
         "report",
+        "report_index",
         "report_time",
         "virtual_time",
     )
@@ -54,6 +56,8 @@ class Session:
         self.report = _REPORT_WITHOUT_STATUS
         """With `fault`, what the device's fetch at `report_time` said."""
         self.report_time = float("-inf")
+        self.report_index = 0
+        """The head of the log from which that fetch was answered."""
         self.is_permitted = False
         """The `may_act` of the last reply to a fetch."""
         self.highest_counter = 0
@@ -65,19 +69,19 @@ class Session:
         self._tokens = BURST_TOKENS
         self._refill_time = float("-inf")
 
-    def record_fetch(self, request: Request, may_act: bool, now: float) -> None:
+    def record_fetch(self, request: Request, may_act: bool, now: float, head_index: int) -> None:
         """Firmware that sends no report is recognized by the sections that it does send."""
         if request.report and request.report.activity is None:
             return
-        self.is_permitted = may_act
+        self.is_permitted, self.report_index = may_act, head_index
         implied_report = _REPORT_WITHOUT_STATUS if request.settings_digest is None else _REPORT_WITH_STATUS
         self.report, self.fault, self.report_time = request.report or implied_report, request.fault, now
 
-    def record_revocation(self, now: float) -> None:
+    def record_revocation(self, now: float, head_index: int) -> None:
         """The device is told of its revocation, and sends no further report. Release 0.0.0 is unknown."""
         release = self.report.release if self.report_time > float("-inf") else (0, 0, 0)
         self.report, self.report_time = DeviceReport(DeviceActivity.OFF, release), now
-        self.is_permitted = False
+        self.is_permitted, self.report_index = False, head_index
 
     def accept_counter(self, counter: int) -> bool:
         """Record `counter`. Return False if it was seen before or is older than the replay window."""
@@ -114,12 +118,14 @@ class SessionCache:
         self._private_key = server_private_key
         self._public_key = derive_public_key(server_private_key)
         self._sessions: OrderedDict[int, Session] = OrderedDict()
+        self._replaced_sessions: dict[int, Session] = {}
+        """Those that a new key ended. The device keeps its lease, so their reports are still needed."""
 
     def __contains__(self, agent_id: int) -> bool:
         return agent_id in self._sessions
 
     def list_sessions(self) -> Iterable[Session]:
-        return self._sessions.values()
+        return chain(self._replaced_sessions.values(), self._sessions.values())
 
     def get_session(self, agent_id: int) -> Session:
         """Raises EnvelopeError if `agent_id` is not enrolled."""
@@ -148,6 +154,8 @@ class SessionCache:
             session.labels_json = sys.intern(msgspec.json.encode(device.labels).decode())
         else:
             del self._sessions[agent_id]
+            if session.report_index:
+                self._replaced_sessions[agent_id] = session
         return session.agent_index
 
     def revoke_sessions(self, agent_indexes: set[int]) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from functools import partial
+from typing import Any
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -24,11 +25,13 @@ from fleetgrad.server.connections import (
     serve_routes,
 )
 from fleetgrad.server.follower import ArchiveFollower
-from fleetgrad.server.gateway.peer_api import REPORTS_PATH
+from fleetgrad.server.gateway.peer_api import REPORTS_PATH, ReportBatch
 from fleetgrad.server.heartbeat import send_heartbeats
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.tls import create_admin_server_context, load_server_private_key
 from fleetgrad.storage.commit_log import CommitLog
+
+_REPORTS_SCHEMA: Any = ReportBatch | bytes
 
 
 def _is_server_event(record: logging.LogRecord) -> bool:
@@ -47,8 +50,9 @@ async def serve_admin(config: ReplicaConfig) -> None:
         reports = DeviceReports(
             config.device_reports_path,
             collector.list_worker_urls(),
-            lambda url: fetch_document(session, url, bytes, COLLECTION_TIMEOUT_SECONDS),
+            lambda url: fetch_document(session, url, _REPORTS_SCHEMA, COLLECTION_TIMEOUT_SECONDS),
             [peer.format_url(peer.admin_port) for peer in config.replicas if peer != address],
+            config.cluster_id,
         )
         monitor = Monitor(config, follower, reader, log, collector, reports)
         server_private_key = load_server_private_key(config)

@@ -95,7 +95,7 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """True if the last rollback followed that fetch. `activity` is then never `latest_version`."""
     is_permitted: bool = False
     """True if the reply to that fetch permitted the device to act, and its lease has not expired.
-    For one lease after a restore, this and `lacks_rollback` are also True for a device without a report."""
+    This and `lacks_rollback` are also True if they could be for a fetch whose report is missing."""
 
 
 class DeviceCounts(msgspec.Struct, kw_only=True):

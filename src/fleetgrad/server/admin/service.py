@@ -94,8 +94,8 @@ class AdminService:
             if isinstance(request, api.FindDevices) or not request.after_agent_index:
                 await self._reports.collect_reports()
             devices = await self._reader.run_query(query_devices, request)
-            unix_times = await self._monitor.find_rollback_times()
-            return self._reports.add_reports(devices, self._follower.state.config.time_scale, *unix_times)
+            bounds = await self._monitor.update_lease_bounds()
+            return self._reports.add_reports(devices, self._follower.state.config.time_scale, bounds)
         if isinstance(request, api.ListOutcomes):
             return await self._reader.run_query(list_outcomes, request.name, request.max_count)
         if isinstance(request, api.ListSuspects):

@@ -1,6 +1,7 @@
 """Run one gateway worker of a replica."""
 
 import asyncio
+import contextlib
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.connections import open_commit_log, serve_internal_routes
@@ -16,8 +17,12 @@ from fleetgrad.server.tls import load_server_private_key
 async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
     address = config.address
     follower = ArchiveFollower(config.archive_path)
-    async with open_commit_log(config) as log:
-        service = GatewayService(follower, log, load_server_private_key(config))
+    reports_path = config.get_worker_reports_path(worker_index)
+    async with open_commit_log(config) as log, contextlib.AsyncExitStack() as cleanup:
+        service = GatewayService(
+            follower, log, load_server_private_key(config), reports_path, config.cluster_id
+        )
+        cleanup.callback(service.reports.save_reports)
         receive = service.admission.receive_datagram
         http_transport = HttpListener(receive, raise_connection_limit())
         async with (

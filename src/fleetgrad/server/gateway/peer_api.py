@@ -14,9 +14,13 @@ STATUS_PATH = "/v1/status"
 REPORT_RECORD = np.dtype(
     [("agent_index", "<u4"), ("age_seconds", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")]
 )
-"""A device's last fetch. The age is in wall seconds, and release 1.2.3 is 0x010203."""
+"""A device's last fetch, as in release 0.6.0. The age is in wall seconds, and release 1.2.3 is 0x010203."""
+INDEXED_REPORT_RECORD = np.dtype([*REPORT_RECORD.descr, ("log_index", "<i8")])
+"""With the head of the log from which the fetch was answered, or 0 if that is unknown."""
 PERMISSION_FLAG = 0x80
-"""Set in `activity` if the reply permitted the device to act, and the request has `includes_permission`."""
+"""Set in the `activity` of an `INDEXED_REPORT_RECORD` if the reply permitted the device to act."""
+
+Records = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 
 
 class CandidateQuery(msgspec.Struct, frozen=True):
@@ -29,27 +33,54 @@ class CandidateQuery(msgspec.Struct, frozen=True):
     """The response may leave out what the pull of this name returned."""
 
 
-def encode_reports(
-    sessions: Iterable[Session],
-    now: float,
-    time_scale: float,
-    max_age_seconds: float,
-    includes_permission: bool = False,
-) -> bytes:
-    """Return a `REPORT_RECORD` for each recent fetch. `now` is in fleet seconds."""
+class WorkerInstance(msgspec.Struct, frozen=True):
+    """One run of a worker's process."""
+
+    instance_id: str
+    first_index: int
+    """The first head of the log that it confirmed. No earlier process answered from a later one."""
+
+
+class ReportBatch(msgspec.Struct, frozen=True):
+    """The response to a request for reports that has `instance_id`. Any other gets `REPORT_RECORD`s."""
+
+    cluster_id: str
+    records: bytes
+    """`INDEXED_REPORT_RECORD`s, at most one for each device."""
+    head_index: int = 0
+    """The worker answers later fetches from at least this index."""
+    instances: list[WorkerInstance] = []
+    """The runs whose reports the worker has, oldest first. Empty until the current one serves."""
+
+
+def convert_records(records: Records, dtype: np.dtype[np.void]) -> Records:
+    """Copy the fields of `REPORT_RECORD` into `dtype`. Release 0.6.0 has no `PERMISSION_FLAG`."""
+    converted = np.zeros(len(records), dtype)
+    for name in REPORT_RECORD.names or ():
+        converted[name] = records[name]
+    if dtype == REPORT_RECORD:
+        converted["activity"] %= PERMISSION_FLAG
+    return converted
+
+
+def list_reports(
+    sessions: Iterable[Session], now: float, time_scale: float, max_age_seconds: float
+) -> Records:
+    """Return an `INDEXED_REPORT_RECORD` for each recent fetch. `now` is in fleet seconds."""
     min_time = now - max_age_seconds * time_scale
     records = (
         (
             s.agent_index,
             (now - s.report_time) / time_scale,
             int.from_bytes(s.report.release),
-            (s.report.activity or 0) | PERMISSION_FLAG * (includes_permission and s.is_permitted),
+            (s.report.activity or 0) | PERMISSION_FLAG * s.is_permitted,
             s.fault,
+            s.report_index,
         )
         for s in sessions
         if s.report_time > min_time
     )
-    return np.fromiter(records, REPORT_RECORD).tobytes()
+    return np.fromiter(records, INDEXED_REPORT_RECORD)
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ import logging
 import math
 import sqlite3
 import time
+from pathlib import Path
 
 import msgspec
 from aiohttp import web
@@ -23,13 +24,17 @@ from fleetgrad.server.gateway.fair_queue import (
 )
 from fleetgrad.server.gateway.peer_api import (
     CANDIDATES_PATH,
+    REPORT_RECORD,
     REPORTS_PATH,
     STATUS_PATH,
     CandidateQuery,
     GatewayStatus,
-    encode_reports,
+    Records,
+    convert_records,
+    list_reports,
 )
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, iterate_in_slices
+from fleetgrad.server.gateway.worker_reports import WorkerReports
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 CONFIRMATION_INTERVAL_SECONDS = 0.1
@@ -50,13 +55,21 @@ logger = logging.getLogger(__name__)
 
 
 class GatewayService:
-    def __init__(self, follower: ArchiveFollower, log: CommitLog, server_private_key: bytes) -> None:
+    def __init__(
+        self,
+        follower: ArchiveFollower,
+        log: CommitLog,
+        server_private_key: bytes,
+        reports_path: Path,
+        cluster_id: str,
+    ) -> None:
         self._follower = follower
         self._log = log
         self._gateway = Gateway(follower.archive, server_private_key)
         self.admission = AdmissionQueue(self._gateway, follower.archive.agents, self.receive_datagram)
         """The transports deliver datagrams here."""
         self._time_scale = follower.state.config.time_scale
+        self.reports = WorkerReports(reports_path, cluster_id, self._list_reports)
         self._has_requests = asyncio.Event()
         self._queue = FairQueue()
         """Expensive requests whose head is confirmed. A later head is as good for them."""
@@ -130,6 +143,7 @@ class GatewayService:
             batch += self._gateway.take_unconfirmed() + self._gateway.take_waiting()
             self._gateway.refuse_exchanges(batch + self._queue.take_expired(math.inf), reason)
             return
+        self.reports.record_confirmation(self._follower.state.head_index)
         async for exchange in iterate_in_slices(batch):
             now = self._get_fleet_time()
             if self._gateway.has_cached_answer(exchange) and not has_exceeded_share(exchange.session, now):
@@ -195,12 +209,17 @@ class GatewayService:
             self._gateway.list_candidates(query.span, query.block_index, first_arrival)
         )
 
+    def _list_reports(self, max_age_seconds: float) -> Records:
+        sessions = self._gateway.list_sessions()
+        return list_reports(sessions, self._get_fleet_time(), self._time_scale, max_age_seconds)
+
     async def _serve_reports(self, request: web.Request) -> web.Response:
-        sessions, max_age_seconds = self._gateway.list_sessions(), float(request.query["max_age_seconds"])
-        now, includes_permission = self._get_fleet_time(), "includes_permission" in request.query
-        return create_document_response(
-            encode_reports(sessions, now, self._time_scale, max_age_seconds, includes_permission)
-        )
+        max_age_seconds = float(request.query["max_age_seconds"])
+        if (instance_id := request.query.get("instance_id")) is None:
+            records = self.reports.list_records(max_age_seconds)
+            return create_document_response(convert_records(records, REPORT_RECORD).tobytes())
+        head_index = self._follower.state.head_index
+        return create_document_response(self.reports.create_batch(head_index, max_age_seconds, instance_id))
 
     async def _serve_status(self, request: web.Request) -> web.Response:
         reason = self._refusal_reason or RefusalReason.CATCHING_UP

@@ -1,13 +1,14 @@
 """Each device's newest report, collected from all gateway workers and peers. See journal/device-reports.md.
 
 Reports only inform operators, so they are not in the log. A file keeps those of offline devices across
-restarts, and can be deleted.
+restarts, and can be deleted. Where reports may be missing, `lease_bounds` tells which devices may act.
 """
 
 import asyncio
 import contextlib
 import logging
 import math
+import threading
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
@@ -18,22 +19,35 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from fleetgrad.arrays import BoolArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
+from fleetgrad.server.admin.monitoring.lease_bounds import LeaseBounds
+from fleetgrad.server.admin.monitoring.report_gaps import ReportCoverage, ReportGap
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.files import get_staging_path
-from fleetgrad.server.gateway.peer_api import PERMISSION_FLAG, REPORT_RECORD, REPORTS_PATH
+from fleetgrad.server.gateway.peer_api import (
+    INDEXED_REPORT_RECORD,
+    PERMISSION_FLAG,
+    REPORT_RECORD,
+    REPORTS_PATH,
+    Records,
+    ReportBatch,
+    convert_records,
+)
 
 COLLECTION_TIMEOUT_SECONDS = 1.0
 _ONLINE_SECONDS = 5400
 """An online device fetches at least hourly, over a link that may be slow."""
 _COLLECTION_INTERVAL_SECONDS = 30.0
-_ROW = np.dtype([("unix_time", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")])
+_MAX_CLOCK_STEP_SECONDS = 1.0
+_RELEASED_ROW = np.dtype([("unix_time", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")])
+"""The file of release 0.6.0 is an array of these, without `_FILE_MARKER`."""
+_ROW = np.dtype([*_RELEASED_ROW.descr, ("log_index", "<i8")])
+_REPORTED_FIELDS = ("release", "activity", "fault", "log_index")
+_FILE_MARKER = b"reports2"
 _FIRST_ROLLOUT_RELEASE, _FIRST_LEASE_RELEASE = 0x000500, 0x000600
-
-Rows = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 
 logger = logging.getLogger(__name__)
 
@@ -49,120 +63,184 @@ def format_release(release: int) -> str | None:
     return ".".join(map(str, release.to_bytes(4)[1:]))
 
 
+class _SavedReports(msgspec.Struct, frozen=True):
+    coverage: ReportCoverage
+    rows: bytes
+
+
+def _extend_array(rows: Records, row_count: int) -> Records:
+    missing_count = row_count - len(rows)
+    return np.append(rows, np.zeros(missing_count, rows.dtype)) if missing_count > 0 else rows
+
+
+def _precedes_entry(rows: Records, index: int | IntArray, unix_time: float | FloatArray) -> BoolArray:
+    """Clocks differ, so times are compared only for a row without a `log_index`, such as an absent one."""
+    return np.where(rows["log_index"], rows["log_index"] < index, rows["unix_time"] < unix_time)
+
+
 class DeviceReports:
     def __init__(
         self,
         path: Path,
         worker_urls: Sequence[str],
-        fetch_bytes: Callable[[str], Awaitable[bytes | None]],
+        fetch_batch: Callable[[str], Awaitable[ReportBatch | bytes | None]],
         peer_urls: Sequence[str] = (),
+        cluster_id: str = "",
     ) -> None:
-        """`peer_urls` are the other admin processes, which keep the reports of a restarted worker."""
+        """`peer_urls` are the other admin processes, which keep the reports of a restarted worker.
+
+        `fetch_batch` returns `REPORT_RECORD`s for a worker of release 0.6.0.
+        """
+        self._worker_urls = worker_urls
         self._peer_urls = peer_urls
+        self._cluster_id = cluster_id
         self._path = path
-        self._fetch_bytes = fetch_bytes
+        self._save_lock = threading.Lock()
+        self._fetch_batch = fetch_batch
         self._collection_times = dict.fromkeys([*worker_urls, *peer_urls], -math.inf)
-        self._rows: Rows = np.array([(time.time(), 0, 0, 0)], _ROW)
+        self._clock_offset = time.time() - time.monotonic()
+        self._silent_urls = set(worker_urls)
+        """The workers that may have reports which the last collection did not return."""
+        self._coverage = ReportCoverage()
+        self._rows: Records = np.array([(time.time(), 0, 0, 0, 0)], _ROW)
         """By agent index. Row 0 has the time at which the collection began."""
         with contextlib.suppress(OSError, zlib.error):
-            self._rows = np.frombuffer(zlib.decompress(path.read_bytes()), _ROW).copy()
+            self._load_rows(path.read_bytes())
 
-    def add_records(self, data: bytes, unix_time: float, delay_seconds: float = 0.0) -> None:
-        records = np.frombuffer(data, REPORT_RECORD).copy()
+    def _load_rows(self, data: bytes) -> None:
+        if data.startswith(_FILE_MARKER):
+            saved = msgspec.msgpack.decode(zlib.decompress(data[len(_FILE_MARKER) :]), type=_SavedReports)
+            self._coverage, self._rows = saved.coverage, np.frombuffer(saved.rows, _ROW).copy()
+        else:
+            rows = np.frombuffer(zlib.decompress(data), _RELEASED_ROW)
+            self._rows = np.zeros(len(rows), _ROW)
+            self._rows[list(_RELEASED_ROW.names or ())] = rows
+
+    def add_records(self, data: ReportBatch | bytes, unix_time: float, delay_seconds: float = 0.0) -> None:
+        if isinstance(data, bytes):
+            records = convert_records(np.frombuffer(data, REPORT_RECORD), INDEXED_REPORT_RECORD)
+        else:
+            records = np.frombuffer(data.records, INDEXED_REPORT_RECORD).copy()
         records["age_seconds"] += delay_seconds
-        self._rows = self._extend_rows(int(records["agent_index"].max(initial=0)) + 1)
-        known_ages = unix_time - self._rows["unix_time"][records["agent_index"]]
-        records = records[(records["age_seconds"] < known_ages) | (known_ages < 0)]  # the clock may go back
+        self._rows = _extend_array(self._rows, int(records["agent_index"].max(initial=0)) + 1)
+        known_rows = self._rows[records["agent_index"]]
+        known_ages = unix_time - known_rows["unix_time"]
+        is_younger = (records["age_seconds"] < known_ages) | (known_ages < 0)  # the clock may go back
+        indexes, known_indexes = records["log_index"], known_rows["log_index"]
+        is_ordered = (indexes > 0) & (known_indexes > 0) & (indexes != known_indexes)
+        records["release"] = np.where(records["release"], records["release"], known_rows["release"])
+        records = records[np.where(is_ordered, indexes > known_indexes, is_younger)]
         self._rows["unix_time"][records["agent_index"]] = unix_time - records["age_seconds"]
-        known_releases = self._rows["release"][records["agent_index"]]
-        records["release"] = np.where(records["release"], records["release"], known_releases)
-        for name in ("release", "activity", "fault"):
+        for name in _REPORTED_FIELDS:
             self._rows[name][records["agent_index"]] = records[name]
-
-    def _extend_rows(self, row_count: int) -> Rows:
-        missing_count = row_count - len(self._rows)
-        return np.append(self._rows, np.zeros(missing_count, _ROW)) if missing_count > 0 else self._rows
 
     async def _collect_from_worker(self, url: str) -> None:
         """A worker that does not answer is asked for the same period again."""
         start_time = time.monotonic()
         max_age_seconds = start_time - self._collection_times[url] + 2 * COLLECTION_TIMEOUT_SECONDS
-        query = f"max_age_seconds={max_age_seconds:.3f}&includes_permission=1&unix_time={time.time()}"
-        data = await self._fetch_bytes(f"{url}{REPORTS_PATH}?{query}")
-        if data is not None:
+        query = f"max_age_seconds={max_age_seconds:.3f}&unix_time={time.time()}"
+        query += f"&instance_id={self._coverage.get_instance_id(url)}"
+        batch = await self._fetch_batch(f"{url}{REPORTS_PATH}?{query}")
+        if isinstance(batch, ReportBatch) and batch.cluster_id != self._cluster_id:
+            batch = None  # a replica that a restore has not replaced yet has another log
+        if batch is not None:
             self._collection_times[url] = start_time
             # A report that returns from a peer must not appear newer than it is.
             unix_time = time.time()
             delay_seconds = time.monotonic() - start_time if url in self._peer_urls else 0.0
-            self.add_records(data, unix_time, delay_seconds)
+            self.add_records(batch, unix_time, delay_seconds)
+        if isinstance(batch, ReportBatch) and batch.instances:
+            self._coverage.record_batch(url, batch, self._worker_urls)
+            self._silent_urls.discard(url)
+        elif url in self._worker_urls:
+            self._silent_urls.add(url)
 
-    def encode_records(self, max_age_seconds: float, peer_unix_time: float = 0.0) -> bytes:
+    def list_gaps(self) -> list[ReportGap]:
+        return self._coverage.list_gaps(self._silent_urls)
+
+    def encode_records(self, max_age_seconds: float, peer_unix_time: float = 0.0) -> ReportBatch:
         """Ages are by the later of both clocks, since one that was set back makes old reports appear new."""
         unix_time = time.time()
         ages = unix_time - self._rows["unix_time"]
         is_selected = (self._rows["unix_time"] > 0) & (ages >= 0) & (ages < max_age_seconds)
         indexes = 1 + np.flatnonzero(is_selected[1:])
-        records = np.zeros(len(indexes), REPORT_RECORD)
+        records = np.zeros(len(indexes), INDEXED_REPORT_RECORD)
         records["agent_index"] = indexes
         records["age_seconds"] = ages[indexes] + max(peer_unix_time - unix_time, 0.0)
-        for name in ("release", "activity", "fault"):
+        for name in _REPORTED_FIELDS:
             records[name] = self._rows[name][indexes]
-        return records.tobytes()
+        return ReportBatch(self._cluster_id, records.tobytes())
 
     async def serve_records(self, request: web.Request) -> web.Response:
         max_age_seconds, unix_time = (float(request.query[key]) for key in ("max_age_seconds", "unix_time"))
         return create_document_response(self.encode_records(max_age_seconds, unix_time))
 
     async def collect_reports(self) -> None:
+        """After a step of the clock, the rows' times are wrong, so every report is collected again."""
+        previous_offset, self._clock_offset = self._clock_offset, time.time() - time.monotonic()
+        if abs(self._clock_offset - previous_offset) > _MAX_CLOCK_STEP_SECONDS:
+            self._collection_times = dict.fromkeys(self._collection_times, -math.inf)
         await asyncio.gather(*map(self._collect_from_worker, self._collection_times))
 
-    def save_rows(self) -> None:
+    def _encode_rows(self) -> bytes:
+        return msgspec.msgpack.encode(_SavedReports(self._coverage, self._rows.tobytes()))
+
+    def _write_file(self, data: bytes) -> None:
         """Without a sync, which would delay etcd's. zlib's checksum reveals a file that a crash damaged."""
         staging_path = get_staging_path(self._path)
         try:
-            staging_path.write_bytes(zlib.compress(self._rows.tobytes(), 1))
-            staging_path.replace(self._path)
+            with self._save_lock:
+                staging_path.write_bytes(_FILE_MARKER + zlib.compress(data, 1))
+                staging_path.replace(self._path)
         except OSError as error:
             logger.warning("cannot save the devices' reports: %s", error)
 
+    def save_rows(self) -> None:
+        self._write_file(self._encode_rows())
+
     async def follow_reports(self) -> None:
-        while True:
-            await self.collect_reports()
-            await asyncio.to_thread(self.save_rows)
-            await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+        try:
+            while True:
+                await self.collect_reports()
+                await asyncio.to_thread(self._write_file, self._encode_rows())
+                await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+        finally:
+            self.save_rows()
 
     def read_rows(
-        self, agent_indexes: IntArray, time_scale: float, rollback_time: float, restore_time: float = 0.0
-    ) -> tuple[Rows, BoolArray, BoolArray, BoolArray]:
+        self, agent_indexes: IntArray, time_scale: float, bounds: LeaseBounds
+    ) -> tuple[Records, BoolArray, BoolArray, BoolArray]:
         """Return (reports, is_online, lacks_rollback, is_permitted). A device is off after its lease.
 
-        `rollback_time` and `restore_time` are the Unix times of the last rollback and restore, or 0.
-        A restore loses the reports, so a device without one may hold a lease of the original cluster.
+        A device also counts as permitted if it may have got a permission whose report is missing.
         """
-        rows = self._extend_rows(int(agent_indexes.max(initial=0)) + 1)[agent_indexes]
-        ages = time.time() - rows["unix_time"]
-        rows["activity"][(ages > LEASE_SECONDS) & (rows["release"] >= _FIRST_LEASE_RELEASE)] = (
-            DeviceActivity.OFF
-        )
+        row_count, unix_time = int(agent_indexes.max(initial=0)) + 1, time.time()
+        rows, spans = (_extend_array(array, row_count)[agent_indexes] for array in (self._rows, bounds.spans))
+        ages, has_report = unix_time - rows["unix_time"], rows["unix_time"] > 0
+        is_expired = (ages > LEASE_SECONDS) & (rows["release"] >= _FIRST_LEASE_RELEASE)
+        rows["activity"][is_expired] = DeviceActivity.OFF
         is_permitted = rows["activity"] >= PERMISSION_FLAG
         rows["activity"] %= PERMISSION_FLAG
-        lacks_rollback = (rows["unix_time"] > 0) & (rows["unix_time"] < rollback_time)
+        is_in_gap = _precedes_entry(rows, spans["end_index"], spans["end_time"])
+        lacks_rollback = _precedes_entry(rows, bounds.rollback_index, bounds.rollback_time) & np.where(
+            is_in_gap & (is_expired | ~has_report), spans["first_index"] < bounds.rollback_index, has_report
+        )
         rows["activity"][lacks_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
             DeviceActivity.OLDER_VERSION
         )
-        may_hold_lease = (rows["unix_time"] == 0) & (time.time() < restore_time + LEASE_SECONDS)
+        # A restore loses the reports, and with them the releases. Firmware before 0.6.0 has no lease.
+        may_lack_lease = (agent_indexes <= bounds.restored_count) & ~np.isin(
+            agent_indexes, bounds.revoked_indexes
+        )
+        is_unreported = ~has_report & (may_lack_lease | (unix_time < bounds.restore_time + LEASE_SECONDS))
         is_online = ages * time_scale < _ONLINE_SECONDS
-        return rows, is_online, lacks_rollback | may_hold_lease, is_permitted | may_hold_lease
+        return rows, is_online, lacks_rollback | is_unreported, is_permitted | is_in_gap | is_unreported
 
     def add_reports(
-        self,
-        devices: list[DeviceRecord],
-        time_scale: float,
-        rollback_time: float = 0.0,
-        restore_time: float = 0.0,
+        self, devices: list[DeviceRecord], time_scale: float, bounds: LeaseBounds
     ) -> list[DeviceRecord]:
         agent_indexes = np.array([device.agent_index for device in devices], np.int64)
-        arrays = self.read_rows(agent_indexes, time_scale, rollback_time, restore_time)
+        arrays = self.read_rows(agent_indexes, time_scale, bounds)
         columns = [array.tolist() for array in arrays]
         return [
             msgspec.structs.replace(
@@ -176,7 +254,7 @@ class DeviceReports:
             )
             if unix_time
             else msgspec.structs.replace(device, lacks_rollback=lacks_rollback, is_permitted=is_permitted)
-            for device, (unix_time, release, activity, _), is_online, lacks_rollback, is_permitted in zip(
+            for device, (unix_time, release, activity, *_), is_online, lacks_rollback, is_permitted in zip(
                 devices, *columns, strict=True
             )
         ]
@@ -192,9 +270,9 @@ class DeviceReports:
 
     def list_online(self, enrolled_count: int, time_scale: float) -> list[int]:
         agent_indexes = np.arange(1, enrolled_count + 1)
-        return list(agent_indexes[self.read_rows(agent_indexes, time_scale, 0.0)[1]].tolist())
+        return list(agent_indexes[self.read_rows(agent_indexes, time_scale, LeaseBounds())[1]].tolist())
 
     def list_expired(self, enrolled_count: int) -> list[int]:
         """Return the agent indexes without a fetch for longer than a lease."""
-        times = self._extend_rows(enrolled_count + 1)["unix_time"][: enrolled_count + 1]
+        times = _extend_array(self._rows, enrolled_count + 1)["unix_time"][: enrolled_count + 1]
         return list(np.flatnonzero(np.where(times, times, times[0]) < time.time() - LEASE_SECONDS).tolist())

@@ -8,7 +8,6 @@ from fleetgrad.coordinator.pauses import AUTOMATIC_ROLLBACK_PREFIX
 from fleetgrad.server.admin.documents import TrainingEvent
 from fleetgrad.server.admin.queries.log_queries import describe_entry, is_audited
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.cluster_id import is_restore_entry
 
 MAX_EVENTS_PER_ACTION = 10
 """By action, so that many revocations do not hide a rollback."""
@@ -32,18 +31,15 @@ class EventHistory:
     def __init__(self) -> None:
         self._head_index = 0
         self._events: list[TrainingEvent] = []
-        self.restore_time = 0.0
-        """The Unix time of the last restore, or 0."""
 
     def update_events(self, archive: Archive) -> list[TrainingEvent]:
         """Return the events, newest first."""
         entries = takewhile(lambda e: e.index > self._head_index, archive.entries.iterate_admin_entries())
-        new_events = []
-        for entry in entries:
-            if is_restore_entry(entry):
-                self.restore_time = max(self.restore_time, entry.unix_time)
-            if is_audited(entry.body) and not isinstance(entry.body, Enrolment):
-                new_events.append(_create_event(archive, entry))
+        new_events = [
+            _create_event(archive, entry)
+            for entry in entries
+            if is_audited(entry.body) and not isinstance(entry.body, Enrolment)
+        ]
         counts, events = Counter[tuple[str, bool]](), []
         for event in new_events + self._events:
             counts[event.action, event.is_automatic] += 1

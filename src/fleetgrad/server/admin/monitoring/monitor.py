@@ -19,6 +19,7 @@ from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, RolloutSummary, TrainingEvent
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.admin.monitoring.events import EventHistory
+from fleetgrad.server.admin.monitoring.lease_bounds import LeaseBounds, PermissionHistory
 from fleetgrad.server.admin.monitoring.metrics import ReplicaMetrics
 from fleetgrad.server.admin.monitoring.returns import ReturnEvaluator
 from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
@@ -88,6 +89,8 @@ class Monitor:
         self._rollout: RolloutSummary | None = None
         self._events = EventHistory()
         self._events_lock = asyncio.Lock()
+        self._permissions = PermissionHistory()
+        self._permissions_lock = asyncio.Lock()
         self._backup_time = -math.inf
 
     def record_backup(self) -> None:
@@ -135,16 +138,14 @@ class Monitor:
         async with self._events_lock:
             return await self._reader.run_query(self._events.update_events)
 
-    async def find_rollback_times(self) -> tuple[float, float]:
-        """Return the Unix times of (the last rollback or restore, the last restore), each 0 if absent."""
-        events = await self._update_events()
-        rollback_time = next((event.unix_time for event in events if event.action == "rollback"), 0.0)
-        return rollback_time, self._events.restore_time
+    async def update_lease_bounds(self) -> LeaseBounds:
+        async with self._permissions_lock:
+            return await self._reader.run_query(self._permissions.update_bounds, self._reports.list_gaps())
 
     async def _update_census(self) -> None:
         await self._reports.collect_reports()
-        unix_times = await self.find_rollback_times()
-        self._rollout = await self._reader.run_query(self._census.update_summary, *unix_times)
+        bounds = await self.update_lease_bounds()
+        self._rollout = await self._reader.run_query(self._census.update_summary, bounds)
 
     async def _summarize_rollout(self) -> RolloutSummary | None:
         """Return the previous summary, if any, while a large fleet's census would make a scrape time out."""

@@ -17,6 +17,7 @@ from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import DeviceActivity
 from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports, format_release
+from fleetgrad.server.admin.monitoring.lease_bounds import LeaseBounds
 from fleetgrad.server.admin.monitoring.round_statistics import (
     MAX_REPORTED_LABEL_COUNT,
     MIN_DEVICES_PER_LABEL,
@@ -143,11 +144,9 @@ class RolloutCensus:
         self._devices = np.fromiter(starmap(encode_device, rows), np.dtype((np.int64, 4)))
         self._label_sets = list(label_sets)
 
-    def _count_kinds(
-        self, time_scale: float, rollback_time: float, restore_time: float
-    ) -> dict[DeviceKind, int]:
+    def _count_kinds(self, time_scale: float, bounds: LeaseBounds) -> dict[DeviceKind, int]:
         agent_indexes, label_indexes, is_in_rollout, is_revoked = self._devices.T
-        rows, *flags = self._reports.read_rows(agent_indexes, time_scale, rollback_time, restore_time)
+        rows, *flags = self._reports.read_rows(agent_indexes, time_scale, bounds)
         columns = (label_indexes, is_in_rollout, rows["release"], rows["activity"], *flags, is_revoked)
         shape = (len(self._label_sets) + 1, 2, 2**24, len(DeviceActivity), 2, 2, 2, 2)
         keys, counts = np.unique(np.ravel_multi_index(columns, shape), return_counts=True)
@@ -161,9 +160,7 @@ class RolloutCensus:
             device_counts[DeviceKind(labels, bool(rollout_flag), *report, *map(bool, other_flags))] += count
         return device_counts
 
-    def update_summary(
-        self, archive: Archive, rollback_time: float, restore_time: float = 0.0
-    ) -> documents.RolloutSummary:
+    def update_summary(self, archive: Archive, bounds: LeaseBounds) -> documents.RolloutSummary:
         """A large fleet's summary is reused for a while, so that updates take at most `_DUTY_CYCLE`."""
         if time.monotonic() >= self._next_update_time:
             start_time = time.thread_time()
@@ -171,7 +168,7 @@ class RolloutCensus:
             if any(isinstance(entry.body, Enrolment | Revocation | Rollout) for entry in entries):
                 self._read_devices(archive)
             self._head_index, state = archive.head_index, archive.state
-            device_counts = self._count_kinds(state.config.time_scale, rollback_time, restore_time)
+            device_counts = self._count_kinds(state.config.time_scale, bounds)
             self._summary = summarize_rollout(state.rollout, device_counts)
             self._summary.labels = [
                 x for x in self._summary.labels if x.device_count >= MIN_DEVICES_PER_LABEL

@@ -1,0 +1,91 @@
+"""The devices' reports that a worker serves. Across a shutdown, a file passes them to its successor.
+
+A worker that crashes leaves no file, so its successor does not list it, and collectors detect the loss.
+"""
+
+import contextlib
+import logging
+import math
+import os
+import time
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fleetgrad.server.files import sync_path
+from fleetgrad.server.gateway.peer_api import (
+    INDEXED_REPORT_RECORD,
+    Records,
+    ReportBatch,
+    WorkerInstance,
+)
+
+_MAX_INSTANCE_COUNT = 16
+
+logger = logging.getLogger(__name__)
+
+
+class _SavedReports(msgspec.Struct, frozen=True):
+    batch: ReportBatch
+    unix_time: float
+
+
+class WorkerReports:
+    def __init__(self, path: Path, cluster_id: str, list_records: Callable[[float], Records]) -> None:
+        """`list_records` takes `max_age_seconds`, and returns the reports that this process received."""
+        self._path = path
+        self._cluster_id = cluster_id
+        self._list_records = list_records
+        self._instance_id = os.urandom(8).hex()
+        self._instances: list[WorkerInstance] = []
+        self._is_serving = False
+        self._inherited_records: Records = np.empty(0, INDEXED_REPORT_RECORD)
+        self._save_time = time.monotonic()
+        """The monotonic time to which the ages of `_inherited_records` refer."""
+        with contextlib.suppress(OSError, zlib.error, msgspec.DecodeError):
+            self._inherit_reports()
+
+    def _inherit_reports(self) -> None:
+        data = self._path.read_bytes()
+        # A file that outlasted this process would conceal its crash.
+        self._path.unlink()
+        sync_path(self._path.parent)
+        saved = msgspec.msgpack.decode(zlib.decompress(data), type=_SavedReports)
+        if saved.batch.cluster_id == self._cluster_id:
+            self._instances = saved.batch.instances[1 - _MAX_INSTANCE_COUNT :]
+            self._inherited_records = np.frombuffer(saved.batch.records, INDEXED_REPORT_RECORD)
+            self._save_time -= max(time.time() - saved.unix_time, 0.0)
+
+    def record_confirmation(self, head_index: int) -> None:
+        """Call it with each head that a majority confirmed, before any request is served."""
+        if not self._is_serving:
+            self._instances.append(WorkerInstance(self._instance_id, head_index))
+            self._is_serving = True
+
+    def list_records(self, max_age_seconds: float) -> Records:
+        """Return the newest record of each device."""
+        inherited_records = self._inherited_records.copy()
+        inherited_records["age_seconds"] += time.monotonic() - self._save_time
+        inherited_records = inherited_records[inherited_records["age_seconds"] < max_age_seconds]
+        records = np.concatenate([inherited_records, self._list_records(max_age_seconds)])
+        records = records[np.argsort(records["age_seconds"])]
+        return records[np.unique(records["agent_index"], return_index=True)[1]]
+
+    def create_batch(self, head_index: int, max_age_seconds: float, known_instance_id: str) -> ReportBatch:
+        """A collector that has not heard from this process gets every record."""
+        records = self.list_records(max_age_seconds if known_instance_id == self._instance_id else math.inf)
+        instances = self._instances if self._is_serving else []
+        return ReportBatch(self._cluster_id, records.tobytes(), head_index, instances)
+
+    def save_reports(self) -> None:
+        """Call it after the last reply. zlib's checksum reveals an incomplete file."""
+        batch = ReportBatch(self._cluster_id, self.list_records(math.inf).tobytes(), 0, self._instances)
+        try:
+            self._path.write_bytes(
+                zlib.compress(msgspec.msgpack.encode(_SavedReports(batch, time.time())), 1)
+            )
+        except OSError as error:
+            logger.warning("cannot save the devices' reports: %s", error)
