@@ -10,8 +10,7 @@ share is 0, reported 0 as `unstopped_count`, `rolled_back_count` and `fleetgrad_
 the count either, because a receipt may be missing. Nor can the time of enrolment, because a device whose receipt was lost is enrolled again.
 
 **Test.** tests/cluster/test_restored_counts.py, and
-tests/server/test_monitoring_counts.py::test_device_is_unstopped_after_a_restore_until_it_fetches_or_a_lease_ends
+tests/server/test_monitoring_counts.py::test_device_is_unstopped_after_a_restore_until_it_fetches
 
 **Cost.** For 96 hours, both counts and the dashboard's notices include silent devices that cannot act, such as uninstalled or long-revoked ones.
-After that they omit a device that has not fetched since the restore, even if its firmware (before 0.6.0) has no lease:
-see [admin-11](admin-11-restore-hides-firmware-without-lease.md).
+For the time after that, see [admin-11](admin-11-restore-hides-firmware-without-lease.md).

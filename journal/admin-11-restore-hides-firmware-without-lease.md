@@ -1,14 +1,17 @@
-# admin-11: Offline firmware without a lease is not counted from 96 hours after a restore (open)
+# admin-11: Offline firmware without a lease was not counted from 96 hours after a restore (open for revoked devices)
 
-Found by reading, as a limit of the fix of admin-10. Firmware before 0.6.0 acts for as long as it is offline. If it has not fetched since a restore,
-`unstopped_count` and `rolled_back_count` omit it after 96 hours.
+Found by reading, as a limit of the fix of admin-10. Firmware before 0.6.0 acts for as long as it is offline. If it had not fetched since a restore,
+`unstopped_count` and `rolled_back_count` omitted it after 96 hours.
 
-**Cause.** A device's release is only in its report, and a backup has no reports.
+**Cause.** A device's release is only in its report, and a backup has no reports. The count assumed a lease.
 
-**Failed attempt.** Counting every device without a report for ever passes the test below. It also counts an expired lease
-(1 instead of 0 in `test_device_is_unstopped_after_a_restore_until_it_fetches_or_a_lease_ends`). Uninstalled and revoked devices never fetch, so the
-count could never again confirm a stop. No rule can tell them apart from an existing backup, which is the same in both cases.
+**Fix.** An unrevoked device without a report counts until it fetches, if it was enrolled by 96 hours after the restore. That period allows for repeated enrolments.
 
-**Not tried.** Saving the releases in new backups. That would still miss devices whose first fetch follows the backup.
+**Test.** `test_device_is_unstopped_after_a_restore_until_it_fetches` in tests/server/test_monitoring_counts.py
 
-**Test.** tests/known_issues/test_operator.py::test_offline_firmware_without_a_lease_is_unstopped_long_after_a_restore, an expected failure.
+**Cost.** A device that never fetches again counts until an operator revokes it, even if its lease has expired.
+
+**Still open.** A revoked device is omitted after 96 hours, as is firmware without a lease whose report a crash lost (repeat-6).
+Counting those for ever was tried: decommissioned devices never fetch, so the count could never again confirm a stop. No rule can tell them apart from an existing backup, which is
+the same in both cases. Releases in new backups would still miss devices whose first fetch follows the backup.
+The expected failure is `test_revoked_firmware_without_a_lease_is_unstopped_long_after_a_restore` in tests/known_issues/test_operator.py.

@@ -11,4 +11,4 @@ A peer's report is aged by the request's duration, so that it cannot become newe
 
 **Cost.** One more request to each peer per collection. Earlier releases do not answer it.
 
-**Limit.** A gateway that ends still loses the reports that no replica has collected, which are at most 30 s old.
+**Limit.** Reports that no replica had collected were still lost: see [repeat-6](repeat-6-full-restart-loses-reports.md).

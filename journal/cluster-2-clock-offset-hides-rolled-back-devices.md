@@ -1,23 +1,19 @@
-# cluster-2: a clock offset hides devices on a rolled-back version (open)
+# cluster-2: a clock offset hid devices on a rolled-back version
 
-**Found by** a model tester of the cluster, in one run with a passing control. Release 0.6.0 was not run.
+**Found by** a model tester of the cluster.
 
 **How it showed.** One replica's clock was an hour ahead while ten acting devices fetched. They went offline, the clock was corrected, and an operator
-rolled back. 33 s later, `rollout show` had `rolled_back_count` 0 and all ten on `latest_version`. The control had 10 and `older_version`.
-`unstopped_count` was right.
+rolled back. `rollout show` had `rolled_back_count` 0 and all ten on `latest_version`.
 
-**Cause.** `DeviceReports.read_rows` compares a report's time, by the collecting replica's wall clock, with the rollback's time in the log.
-After a correction, a row keeps its future time, because a collection requests only recent reports. In a unit test, a constant offset has the same result.
+**Cause.** `DeviceReports.read_rows` compared a report's time, by the collecting replica's wall clock, with the rollback's time in the log.
 
-**Fix.** None was attempted, for lack of time. These options were considered by reading only:
+**Fix.** A report has the log index from which its fetch was answered. That index orders it against a rollback, and against the device's other reports.
+A version would not do for the latter, since a change of the rollout creates none. After a step of its clock, a replica collects every report again.
+A restore reuses indexes, so reports with another cluster's ID are ignored.
 
-- Collecting everything again after the clock steps back does not repair a constant offset, or a report that no worker or peer still has.
-- Counting future rows as older than the rollback works only until the clock reaches their time, and not for a constant offset.
-- Recording the served version with each report, and comparing it with the rollback's version, needs no clock. This is the option to try.
-  `REPORT_RECORD` and the saved `_ROW` have a fixed size and no format marker. Peers must therefore negotiate the longer record in both the request and
-  the response, and the file needs a marker. Reports from 0.6.0 have no version and still need the comparison of times.
-  `add_records` also selects a device's newest report by time, and should compare versions first.
+Collecting again alone would not repair a constant offset. Counting future rows as old would work only until the clock reaches them.
 
-**Test.** `tests/known_issues/test_report_clock_offset.py`: strict expected failures for a corrected and a constant offset, and a passing control.
+**Test.** `test_clock_does_not_order_a_fetch_and_a_rollback` and `test_report_of_an_earlier_entry_replaces_no_later_one` in tests/server/test_missing_reports.py.
 
-**Cost.** None; the product is unchanged.
+**Cost.** A report takes 22 bytes instead of 14, and the file has a new format, which 0.6.0 ignores. A worker answers 0.6.0's request in the old format.
+Reports that 0.6.0 received have no index, and are still ordered by time.

@@ -10,4 +10,4 @@ events. That cannot be told from a cancellation or a move to another day, so the
 
 **Test.** tests/reports/test_calendars.py::test_update_replaces_the_events_of_each_local_day_on_which_it_has_one
 
-**Cost.** If an update lists only one of a day's two real events, `event_kw` omits the other.
+**Cost.** If an update lists only one of a day's two real events, the estimate of `event_kw` omits the other. Its interval allows for it since [repeat-7](repeat-7-second-event-drops-first.md).
