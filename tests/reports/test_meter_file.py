@@ -363,3 +363,16 @@ def test_joined_table_with_another_delimiter_is_refused(read_text, title, first,
     tables = format_day("a,{},1").replace(",", first), format_day("b,{},1").replace(",", second)
     with pytest.raises(InputError, match=f"line {26 + len(title.splitlines())}: the header differs"):
         read_text(title + "\n".join(tables))
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected_kwh"),
+    [
+        (["10,1,import", "11,2,export", "12,0,export", "13,3,import"], [1, -2, 0, 3]),
+        (["10,1,import", "10,0,export", "11,2,export", "12,0,export", "13,3,import"], [1, -2, np.nan, 3]),
+    ],
+)
+def test_export_row_without_an_import_row_is_a_reading(tmp_path, rows, expected_kwh):
+    lines = [f"a,2026-07-14 {row[:2]}:00{row[2:]} kWh" for row in rows]
+    (path := tmp_path / "meters.csv").write_text("\n".join(["meter,start,usage,unit", *lines]))
+    np.testing.assert_array_equal(read_meter_file(path, "UTC", MeterFormat()).energy_kwh, [expected_kwh])

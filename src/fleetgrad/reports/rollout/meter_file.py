@@ -274,6 +274,19 @@ def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
     return np.where(is_exact, intervals.starts, np.nan), duration
 
 
+def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> None:
+    """Add the negative `export_kwh` to the imports in `net_kwh`. Both are meters by intervals.
+
+    A meter may have only the row of each interval's direction. If it has intervals with both rows,
+    an export of 0 does not show that it imported nothing.
+    """
+    has_import, has_export = ~np.isnan(net_kwh), ~np.isnan(export_kwh)
+    has_both_rows = (has_import & has_export).any(axis=1, keepdims=True)
+    is_export_only = has_export & ~has_import & ((export_kwh != 0) | ~has_both_rows)
+    net_kwh[is_export_only & has_import.any(axis=1, keepdims=True)] = 0
+    np.add(net_kwh, export_kwh, net_kwh, where=has_export)
+
+
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
     """The hour that daylight saving repeats is left out, unless its times have UTC offsets."""
     file = _MeterFile(path, file_format)
@@ -301,7 +314,7 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
             raise file.create_row_error(row, f"{problem} with `select` in the --format file")
     net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
     for export_kwh in exports:
-        np.add(net_kwh, export_kwh, net_kwh, where=~np.isnan(export_kwh))
+        _add_exports(net_kwh, export_kwh)
     error_codes: dict[int, FloatArray] = {}
     if file.error_code_kwh is not None:
         counts = (is_code := np.isinf(net_kwh)).sum(axis=1)
