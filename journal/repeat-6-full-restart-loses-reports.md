@@ -19,5 +19,6 @@ Counting every silent device that was ever in the rollout would include uninstal
 
 **Cost.** During a replica's outage, and for 96 hours after a crash, a replaced disk or the upgrade from 0.6.0, the counts can include devices that were in the rollout but
 never fetched. Replicas can have different upper bounds. The replay runs when a gap appears, and after each change of devices or shares while a worker is silent.
+With 20,000 devices it took 0.1 s on a shared core, and 0.3 s for a gap with 100 exclusions (one run each).
 
 **Limit.** Firmware without a lease whose only evidence was in a gap is counted for 96 hours at most, and 0.4.0 only if it was in the rollout. See admin-11.
