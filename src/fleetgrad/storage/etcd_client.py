@@ -5,9 +5,10 @@ Over its quota, etcd 3.4 refuses every transaction, so what is needed to free sp
 """
 
 import asyncio
+import re
 from collections import deque
 from collections.abc import AsyncIterator, Coroutine, Sequence
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -31,6 +32,9 @@ _RETRY_INTERVAL_SECONDS = 0.2
 _ATTEMPT_TIMEOUT_SECONDS = 10.0
 """Longer than etcd's own timeout for a proposal, which is 5 s and two election timeouts."""
 _MIN_TRANSFER_BYTES_PER_SECOND = 2_000_000
+_SYNC_TOTALS_PATTERN = re.compile(
+    rb"\netcd_disk_wal_fsync_duration_seconds_sum (\S+)\netcd_disk_wal_fsync_duration_seconds_count (\S+)"
+)
 
 
 class EtcdError(FleetgradError):
@@ -104,6 +108,13 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     db_size_in_use: int = 0
     errors: list[str] = []
     is_learner: bool = False
+
+
+class SyncTotals(NamedTuple):
+    """The completed syncs of a member's write-ahead log, since the start of its process."""
+
+    seconds: float
+    sync_count: float
 
 
 def build_get(key: bytes, end_key: bytes = b"", limit: int = 0, keys_only: bool = False) -> Operation:
@@ -282,6 +293,17 @@ class EtcdClient:
     async def get_status(self, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> MemberStatus:
         return await self._send_query("maintenance/status", {}, MemberStatus, timeout_seconds)
 
+    async def fetch_sync_totals(self, timeout_seconds: float) -> SyncTotals:
+        url = f"{self.url}/metrics"
+        try:
+            async with asyncio.timeout(timeout_seconds), self._session.get(url) as response:
+                match = _SYNC_TOTALS_PATTERN.search(await response.read())
+        except (aiohttp.ClientError, OSError) as error:
+            raise EtcdError(f"{url}: {type(error).__name__}: {error}") from error
+        if match is None:
+            raise EtcdError(f"{url}: status={response.status} without etcd_disk_wal_fsync_duration_seconds")
+        return SyncTotals(*map(float, match.groups()))
+
     async def list_members(self) -> list[MemberRecord]:
         """Return the membership that this member has applied."""
         return (
@@ -303,8 +325,12 @@ class EtcdClient:
         """`member_id` must be a voter: etcd would list a non-voter as a voter, without promoting it."""
         await self.call("cluster/member/update", {"ID": str(member_id), "peerURLs": [peer_url]}, dict)
 
-    async def transfer_leadership(self, member_id: int) -> None:
-        await self.call("maintenance/transfer-leadership", {"targetID": str(member_id)}, dict)
+    async def transfer_leadership(
+        self, member_id: int, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> None:
+        await self.call(
+            "maintenance/transfer-leadership", {"targetID": str(member_id)}, dict, timeout_seconds
+        )
 
     async def compact_history(self, revision: int) -> None:
         """Idempotent: etcd's error for a `revision` that is already compacted is ignored."""

@@ -11,15 +11,20 @@ from collections.abc import Callable
 from fleetgrad.coordinator.gateway import Arrival, Gateway, Send
 from fleetgrad.coordinator.sessions import Session
 from fleetgrad.protocol.envelope import EnvelopeError, read_agent_id
-from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice
+from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice, iterate_in_slices
 from fleetgrad.storage.agent_store import AgentStore
 
 MAX_FIRST_CONTACTS = 20_000
 """A few seconds of work. After a longer wait the agent has already tried another replica."""
 _LOOKUP_BATCH_SIZE = 64
 """In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
-_MAX_UNKNOWN_CONTACTS = 256
-"""Requests whose enrolment or new key may not be in this archive yet. Further ones are dropped at once."""
+MAX_UNKNOWN_CONTACTS = 20_000
+"""Requests whose enrolment or new key may not be in this archive yet. Further ones are dropped at once.
+
+A worker reads fewer datagrams between two confirmations of a busy gateway.
+"""
+_CONFIRMATION_TRIGGER_COUNT = 256
+"""This many such requests cause a confirmation. Fewer wait for that of an idle gateway."""
 
 Receive = Callable[[bytes, str, Send, bool], None]
 """Takes (datagram, host, send, has_connection)."""
@@ -28,10 +33,13 @@ _UnknownContact = tuple[int, bytes | None, Arrival]
 
 
 class AdmissionQueue:
-    def __init__(self, gateway: Gateway, agents: AgentStore, admit: Receive) -> None:
+    def __init__(
+        self, gateway: Gateway, agents: AgentStore, admit: Receive, request_confirmation: Callable[[], None]
+    ) -> None:
         self._gateway = gateway
         self._agents = agents
         self._admit = admit
+        self._request_confirmation = request_confirmation
         self._unchecked: deque[tuple[int, Arrival]] = deque()
         """With the agent ID that each one claims."""
         self._enrolled: deque[Arrival] = deque()
@@ -77,14 +85,17 @@ class AdmissionQueue:
         for agent_id, arrival in batch:
             if agent_id in records:
                 self._enrolled.append(arrival)
-            elif len(self._unknown) < _MAX_UNKNOWN_CONTACTS:
-                self._unknown.append((agent_id, None, arrival))
-            else:
+            elif not self._defer_unknown((agent_id, None, arrival)):
                 self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
 
     def _defer_unauthenticated(self, session: Session, arrival: Arrival) -> bool:
-        if has_capacity := len(self._unknown) < _MAX_UNKNOWN_CONTACTS:
-            self._unknown.append((session.agent_id, session.public_key, arrival))
+        return self._defer_unknown((session.agent_id, session.public_key, arrival))
+
+    def _defer_unknown(self, contact: _UnknownContact) -> bool:
+        if has_capacity := len(self._unknown) < MAX_UNKNOWN_CONTACTS:
+            self._unknown.append(contact)
+        if len(self._unknown) >= _CONFIRMATION_TRIGGER_COUNT:
+            self._request_confirmation()
         return has_capacity
 
     def take_unknown(self) -> list[_UnknownContact]:
@@ -92,9 +103,13 @@ class AdmissionQueue:
         batch, self._unknown = self._unknown, []
         return batch
 
-    def recheck_unknown(self, batch: list[_UnknownContact], has_archive_changed: bool) -> None:
+    async def recheck_unknown(self, batch: list[_UnknownContact], has_archive_changed: bool) -> None:
+        async for index in iterate_in_slices(range(0, len(batch), _LOOKUP_BATCH_SIZE)):
+            self._recheck_batch(batch[index : index + _LOOKUP_BATCH_SIZE], has_archive_changed)
+
+    def _recheck_batch(self, batch: list[_UnknownContact], has_archive_changed: bool) -> None:
         agent_ids = [agent_id for agent_id, _, _ in batch]
-        records = self._agents.find_agents("agent_id", agent_ids) if batch and has_archive_changed else {}
+        records = self._agents.find_agents("agent_id", agent_ids) if has_archive_changed else {}
         for agent_id, failed_public_key, arrival in batch:
             if agent_id in records and records[agent_id].public_key != failed_public_key:
                 self._enrolled.append(arrival)

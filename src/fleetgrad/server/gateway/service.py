@@ -66,11 +66,13 @@ class GatewayService:
         self._follower = follower
         self._log = log
         self._gateway = Gateway(follower.archive, server_private_key)
-        self.admission = AdmissionQueue(self._gateway, follower.archive.agents, self.receive_datagram)
+        self._has_requests = asyncio.Event()
+        self.admission = AdmissionQueue(
+            self._gateway, follower.archive.agents, self.receive_datagram, self._has_requests.set
+        )
         """The transports deliver datagrams here."""
         self._time_scale = follower.state.config.time_scale
         self.reports = WorkerReports(reports_path, cluster_id, self._list_reports)
-        self._has_requests = asyncio.Event()
         self._queue = FairQueue()
         """Expensive requests whose head is confirmed. A later head is as good for them."""
         self._has_queued_exchanges = asyncio.Event()
@@ -132,7 +134,11 @@ class GatewayService:
         batch, unknown_batch = self._gateway.take_unconfirmed(), self.admission.take_unknown()
         previous_head_index, self._batch_head_index = self._batch_head_index, self._follower.state.head_index
         reason = await self._synchronize_archive()
-        self.admission.recheck_unknown(unknown_batch, self._follower.state.head_index > previous_head_index)
+        await self._answer_batch(batch, reason)
+        has_archive_changed = self._follower.state.head_index > previous_head_index
+        await self.admission.recheck_unknown(unknown_batch, has_archive_changed)
+
+    async def _answer_batch(self, batch: list[Exchange], reason: RefusalReason | None) -> None:
         if reason != self._refusal_reason:
             if reason is None:
                 logger.info("serving requests again")

@@ -30,6 +30,7 @@ from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.reports import REPORT_PATH, get_job_problem_path, read_job_problem
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.slow_leader import demote_slow_leader
+from fleetgrad.server.supervisor.slow_leader_disk import LeaderDiskMonitor
 from fleetgrad.server.supervisor.systemd import notify_systemd
 from fleetgrad.server.supervisor.tcp_reset import create_expiring_socket
 from fleetgrad.storage.archive_schema import check_archive_format
@@ -108,6 +109,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                     task_group.create_task(
                         demote_slow_leader(config, session, etcd_process, lambda: member.report)
                     ),
+                    task_group.create_task(LeaderDiskMonitor(config, session, lambda: member.report).run()),
                     task_group.create_task(services.run(lambda: member.report.archive)),
                     task_group.create_task(disk_probe.sample_latency()),
                     task_group.create_task(limit_log_size(get_log_path(config_path))),

@@ -39,15 +39,21 @@ def is_slow_leader(own: ReplicaReport, config: ReplicaConfig) -> bool:
     return own.etcd_role is EtcdRole.LEADER and response_count < config.majority_count
 
 
-def has_fast_majority(peers: Sequence[ReplicaReport], config: ReplicaConfig) -> bool:
-    """Return whether `peers` alone can elect a leader. Otherwise a slow leader is better than none."""
+def list_fast_candidates(peers: Sequence[ReplicaReport], config: ReplicaConfig) -> list[str]:
+    """Return the names of those `peers` that have fast links to a majority within `peers`."""
     max_seconds = min(_FAST_RESPONSE_SHARE * config.election_timeout_ms / 1000, _MAX_FAST_RESPONSE_SECONDS)
     voters = {peer.name: peer.peer_response_seconds for peer in peers if peer.has_quorum}
-    return any(
-        1 + sum(name in voters and seconds < max_seconds for name, seconds in response_seconds.items())
+    return [
+        candidate_name
+        for candidate_name, response_seconds in voters.items()
+        if 1 + sum(name in voters and seconds < max_seconds for name, seconds in response_seconds.items())
         >= config.majority_count
-        for response_seconds in voters.values()
-    )
+    ]
+
+
+def has_fast_majority(peers: Sequence[ReplicaReport], config: ReplicaConfig) -> bool:
+    """Return whether `peers` alone can elect a leader. Otherwise a slow leader is better than none."""
+    return bool(list_fast_candidates(peers, config))
 
 
 async def _pause_process(pid: int, seconds: float) -> None:
