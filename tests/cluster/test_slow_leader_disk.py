@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-import subprocess
 import time
 from types import SimpleNamespace
 
@@ -12,6 +11,7 @@ from fleetgrad.server.supervisor.slow_leader_disk import choose_successor, compu
 from fleetgrad.storage.commit_log import NoQuorumError
 from fleetgrad.storage.etcd_client import SyncTotals
 from tests.cluster.harness import StorageCluster, wait_until
+from tests.cluster.sync_delay import delay_syncs
 from tests.cluster.test_membership import A, B, C, D, E, EtcdMembership
 
 
@@ -123,19 +123,6 @@ def long_timeout_cluster(tmp_path):
         yield cluster
 
 
-@contextlib.contextmanager
-def delay_etcd_syncs(cluster, names, seconds):
-    injection = f"inject=fsync,fdatasync:delay_exit={round(seconds * 1e6)}"
-    command = ["strace", "-f", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", injection, "-p"]
-    with contextlib.ExitStack() as tracers:
-        for name in names:
-            pid = cluster.list_processes(name)["etcd"].pid
-            tracer = tracers.enter_context(subprocess.Popen([*command, str(pid)], stderr=subprocess.PIPE))
-            tracers.callback(tracer.terminate)
-            assert b"attached" in tracer.stderr.readline()
-        yield
-
-
 def confirm_and_get_status(cluster, name):
     """A cluster without gateways syncs nothing unless the test writes."""
     with contextlib.suppress(NoQuorumError):
@@ -143,8 +130,8 @@ def confirm_and_get_status(cluster, name):
     return cluster.call_log(name, lambda log: log.etcd.get_status(30))
 
 
-def list_etcd_pids(cluster):
-    return [cluster.list_processes(name)["etcd"].pid for name in cluster.names]
+def list_etcd_pids(cluster, names=None):
+    return [cluster.list_processes(name)["etcd"].pid for name in names or cluster.names]
 
 
 @pytest.mark.cluster
@@ -154,7 +141,7 @@ def test_leadership_leaves_a_slow_disk_without_a_restart(long_timeout_cluster):
     leader_name, pids = cluster.find_etcd_leader(), list_etcd_pids(cluster)
     leader_id = cluster.get_member_id(leader_name)
     follower_names = [name for name in cluster.names if name != leader_name]
-    with delay_etcd_syncs(cluster, [leader_name], 1.2):
+    with delay_syncs(list_etcd_pids(cluster, [leader_name]), 1.2):
         wait_until(
             lambda: confirm_and_get_status(cluster, follower_names[0]).leader not in (0, leader_id), 40
         )
@@ -168,7 +155,7 @@ def test_leadership_leaves_a_slow_disk_without_a_restart(long_timeout_cluster):
 def test_leadership_stays_while_all_disks_are_slow(long_timeout_cluster):
     cluster = long_timeout_cluster
     pids = list_etcd_pids(cluster)
-    with delay_etcd_syncs(cluster, cluster.names, 0.6):
+    with delay_syncs(pids, 0.6):
         terms, end_time = set(), time.monotonic() + 25
         while time.monotonic() < end_time:
             terms.add(confirm_and_get_status(cluster, A).header.raft_term)

@@ -56,7 +56,13 @@ from fleetgrad.server.supervisor.reports import (
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit, set_connection_timeouts
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
-from fleetgrad.server.supervisor.watchdog import ArchiveWatchdog, ConnectionWatchdog, HangWatchdog, Watchdog
+from fleetgrad.server.supervisor.watchdog import (
+    ArchiveWatchdog,
+    ConnectionWatchdog,
+    HangWatchdog,
+    LogWatchdog,
+    Watchdog,
+)
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import (
     EMPTY_REVISION,
@@ -115,6 +121,7 @@ class EtcdMember:
         self._rejoiner = Rejoiner(config)
         self._watchdog = Watchdog()
         self._hang_watchdog = HangWatchdog()
+        self._log_watchdog = LogWatchdog()
         self._wait_meter = CpuWaitMeter()
         self._archive_watchdog = ArchiveWatchdog()
         self._connection_watchdog = ConnectionWatchdog(
@@ -196,7 +203,7 @@ class EtcdMember:
                 watchdog.record_cpu_wait(wait_seconds)
         foreign_names = [peer.name for peer, _ in responses if is_foreign_peer(self.report, peer)]
         peers = [peer for peer, _ in responses if peer.name not in foreign_names]
-        self.report = replace(
+        report = replace(
             self.report,
             position=None if self._has_peer_disk else await asyncio.to_thread(self._wal.read_position),
             archive=archive,
@@ -205,6 +212,7 @@ class EtcdMember:
             etcd_role=_get_role(status) if self._process.is_running else EtcdRole.STOPPED,
             etcd_database_bytes=status.db_size if status else 0,
         )
+        self.report, *peers = self._log_watchdog.correct_roles([report, *peers])
         is_non_voter = await self._non_voter_detector.detect_non_voter(
             self._wal.member_id, self.report, peers
         )
@@ -229,6 +237,8 @@ class EtcdMember:
             if foreign_names:
                 detail += f"; replicas={foreign_names} have data of another cluster (docs/recovery.md)"
             return ReplicaState.WAITING, detail
+        if self.report.etcd_role is not _get_role(status):
+            return ReplicaState.NO_QUORUM, "etcd reports a leader, but stores no new entry; check its disk"
         if status is None or is_blocked:
             return ReplicaState.NO_QUORUM, self._hang_watchdog.describe_silence()
         voter_count_problem = "" if status.is_learner else await self._verifier.check_voter_count()

@@ -3,6 +3,8 @@
 import time
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from fleetgrad.server.archiver.client import ArchiveStatus
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
@@ -13,6 +15,7 @@ _STALL_TIMEOUT_SECONDS = 15.0
 _MAX_PROBE_INTERVAL_SECONDS = 5.0
 """A longer interval means that the supervisor itself was paused, so etcd is not to blame."""
 _MAX_ARCHIVE_DELAY_SECONDS = 3.0
+_MAX_LOG_DELAY_SECONDS = 5.0
 _MIN_PARTITION_SECONDS = 5.0
 _REJOIN_SHARE = 0.2
 """Of the timeout, for a member that returns from a partition to peers that have a leader."""
@@ -36,6 +39,34 @@ class ArchiveWatchdog:
         if time.monotonic() < self._deadline:
             return ""
         return archive.error or f"the archive has not reached index={self._expected_index} of the log"
+
+
+class LogWatchdog:
+    """Notices members that report a leader, but store none of the entries that another member has.
+
+    While a sync hangs, etcd's status keeps its last role, and so does the report of a blocked supervisor.
+    """
+
+    def __init__(self) -> None:
+        self._delays: dict[str, tuple[tuple[int, int], float]] = {}
+        """By replica: the last entry with which it was behind, and since when."""
+
+    def correct_roles(self, reports: Sequence[ReplicaReport]) -> list[ReplicaReport]:
+        """Return `reports` with such members as `DISCONNECTED`.
+
+        The voter with the highest log keeps its role, so this never permits the reinstatement of a disk.
+        """
+        now, stalled_names = time.monotonic(), set()
+        last_entries = {r.name: r.position.last_entry for r in reports if r.has_quorum and r.position}
+        for name, last_entry in last_entries.items():
+            if last_entry < max(last_entries.values()):
+                if name not in self._delays or self._delays[name][0] != last_entry:
+                    self._delays[name] = last_entry, now
+                if now - self._delays[name][1] > _MAX_LOG_DELAY_SECONDS:
+                    stalled_names.add(name)
+        return [
+            replace(r, etcd_role=EtcdRole.DISCONNECTED) if r.name in stalled_names else r for r in reports
+        ]
 
 
 class ConnectionWatchdog:

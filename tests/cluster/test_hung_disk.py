@@ -1,0 +1,86 @@
+"""A member whose syncs hang keeps reporting its last role."""
+
+import contextlib
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from fleetgrad.server.supervisor import watchdog
+from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
+from fleetgrad.storage.etcd_client import EtcdError
+from fleetgrad.storage.etcd_wal import LogPosition
+from tests.cluster.harness import wait_until
+from tests.cluster.sync_delay import delay_syncs
+from tests.cluster.test_membership import A, B, C
+
+HANG_SECONDS = 900
+
+
+@pytest.mark.parametrize(
+    ("get_entry", "get_other_entry", "other_role", "expected_time"),
+    [
+        pytest.param(lambda t: (2, 10), lambda t: (2, 10 + t), EtcdRole.LEADER, 7, id="hung follower"),
+        pytest.param(lambda t: (2, 50), lambda t: (3, 11), EtcdRole.LEADER, 6, id="hung former leader"),
+        pytest.param(lambda t: (2, t // 4), lambda t: (2, 10 + t), EtcdRole.LEADER, None, id="slow follower"),
+        pytest.param(lambda t: (2, 10), lambda t: (2, 10), EtcdRole.LEADER, None, id="idle cluster"),
+        pytest.param(
+            lambda t: (2, 10 + (t > 21)), lambda t: (2, 10 + (t > 20)), EtcdRole.LEADER, None, id="rare entry"
+        ),
+        pytest.param(lambda t: (2, 10), lambda t: (3, 99), EtcdRole.STOPPED, None, id="highest running log"),
+    ],
+)
+def test_member_loses_its_role_only_if_its_log_stays_behind_and_unchanged(
+    monkeypatch, get_entry, get_other_entry, other_role, expected_time
+):
+    now, log_watchdog, stall_times = 0, watchdog.LogWatchdog(), []
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
+    for now in range(40):
+        reports = [
+            ReplicaReport(A, None, LogPosition(last_entry=get_entry(now)), etcd_role=EtcdRole.FOLLOWER),
+            ReplicaReport(B, None, LogPosition(last_entry=get_other_entry(now)), etcd_role=other_role),
+        ]
+        report, other_report = log_watchdog.correct_roles(reports)
+        assert other_report == reports[1]
+        stall_times += [] if report.has_quorum else [now]
+    assert stall_times == ([] if expected_time is None else list(range(expected_time, 40)))
+
+
+def move_leadership(cluster, name):
+    member_id = cluster.get_member_id(name)
+
+    def try_transfer():
+        with contextlib.suppress(EtcdError):
+            cluster.call_log(cluster.find_etcd_leader(), lambda log: log.etcd.transfer_leadership(member_id))
+        return cluster.find_etcd_leader() == name
+
+    wait_until(try_transfer)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_restarted_replica_serves_while_the_disk_of_the_former_leader_hangs(cluster):
+    move_leadership(cluster, A)
+    member_ids = [cluster.get_member_id(name) for name in cluster.names]
+    with delay_syncs([process.pid for process in cluster.list_processes(A).values()], HANG_SECONDS):
+        cluster.commit_entries(5, [B, C])
+        cluster.stop_replicas(C)
+        cluster.start_replica(C)
+        cluster.wait_until_ready([B, C], 60)
+        cluster.commit_entries(5, [C])
+        assert cluster.fetch_reports()[C].processes["etcd"].start_count == 1
+    cluster.assert_recovered()
+    assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_etcd_that_answers_but_stores_no_entry_is_restarted(cluster):
+    member_id, process = cluster.get_member_id(A), cluster.list_processes(A)["etcd"]
+    with delay_syncs([process.pid], HANG_SECONDS):
+        cluster.commit_entries(5, [B, C])
+        cluster.wait_for_report(A, lambda report: "stores no new entry" in report.detail)
+        # The supervisor cannot reap the process until the delayed call returns.
+        wait_until(lambda: not process.is_running() or process.status() == psutil.STATUS_ZOMBIE)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(A) == member_id
