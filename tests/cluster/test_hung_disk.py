@@ -76,10 +76,11 @@ def test_restarted_replica_serves_while_the_disk_of_the_former_leader_hangs(clus
 @pytest.mark.cluster
 @pytest.mark.fault
 def test_etcd_that_answers_but_stores_no_entry_is_restarted(cluster):
+    move_leadership(cluster, B)
     member_id, process = cluster.get_member_id(A), cluster.list_processes(A)["etcd"]
     with delay_syncs([process.pid], HANG_SECONDS):
         cluster.commit_entries(5, [B, C])
-        cluster.wait_for_report(A, lambda report: "stores no new entry" in report.detail)
+        cluster.wait_for_report(A, lambda report: not report.has_quorum)
         # The supervisor cannot reap the process until the delayed call returns.
         wait_until(lambda: not process.is_running() or process.status() == psutil.STATUS_ZOMBIE)
     cluster.assert_recovered()

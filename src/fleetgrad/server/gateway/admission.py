@@ -21,7 +21,7 @@ _LOOKUP_BATCH_SIZE = 64
 MAX_UNKNOWN_CONTACTS = 20_000
 """Requests whose enrolment or new key may not be in this archive yet. Further ones are dropped at once.
 
-A worker reads fewer datagrams between two confirmations of a busy gateway.
+With a confirmation every 0.1 s, that takes 200,000 datagrams per second.
 """
 _CONFIRMATION_TRIGGER_COUNT = 256
 """This many such requests cause a confirmation. Fewer wait for that of an idle gateway."""

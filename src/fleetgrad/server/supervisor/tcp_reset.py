@@ -20,6 +20,7 @@ _PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 """System calls of Linux 5.6. Some builds of Python wrap the first, and none the second."""
 _LINGER_WITHOUT_TIMEOUT = struct.pack("ii", 1, 0)
 _KEEPALIVE_SECONDS = 1
+_POOL_IDLE_SECONDS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -28,9 +29,13 @@ def create_expiring_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     """Return a socket that retransmits data only for `REQUEST_TIMEOUT_SECONDS`, even if its process dies.
 
     etcd's membership changes are unconditional, so one that arrives after a partition could remove a voter.
+    A partition also ends the socket while it is idle in a pool, so that no later request times out on it.
     """
     connection = socket.socket(*address_info[:3])
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * REQUEST_TIMEOUT_SECONDS))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _POOL_IDLE_SECONDS)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, round(REQUEST_TIMEOUT_SECONDS))
     return connection
 
 
