@@ -3,10 +3,10 @@
 import contextlib
 from types import SimpleNamespace
 
-import psutil
 import pytest
 
 from fleetgrad.server.supervisor import watchdog
+from fleetgrad.server.supervisor.log_file import get_log_path
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import EtcdError
 from fleetgrad.storage.etcd_wal import LogPosition
@@ -81,7 +81,8 @@ def test_etcd_that_answers_but_stores_no_entry_is_restarted(cluster):
     with delay_syncs([process.pid], HANG_SECONDS):
         cluster.commit_entries(5, [B, C])
         cluster.wait_for_report(A, lambda report: not report.has_quorum)
-        # The supervisor cannot reap the process until the delayed call returns.
-        wait_until(lambda: not process.is_running() or process.status() == psutil.STATUS_ZOMBIE)
+        # The process cannot exit until the delayed call returns.
+        wait_until(lambda: "stopping etcd" in get_log_path(cluster.config_paths[A]).read_text())
+    cluster.wait_for_report(A, lambda report: report.processes["etcd"].start_count == 2)
     cluster.assert_recovered()
     assert cluster.get_member_id(A) == member_id
