@@ -34,4 +34,16 @@ Buildings gain little, because their seasons already start trials. In 100 held-o
 It finds the offset, but the last row had no fault before, and each fault stops the policy for a day. It also cannot see an offset of the sensor that the thermostat itself uses,
 which is the one that occupants feel. It was not kept.
 
+**Failed attempt with the offset's change.** A day's median of the reading less the setpoint, in at least 6 hours of part load, was compared with that of up to 7 earlier days in the same mode.
+The rule was evaluated on the logs of 12 days of the real controller, with the offset added to one day at a time. The table has the days on which the change exceeded 0.7 K.
+
+| Plants | Healthy | +1 K | -1 K |
+|---|---|---|---|
+| 12 buildings | 0 of 96 | 96 | 96 |
+| 20 homes in January | 2 of 160 | 101 | 98 |
+| 20 homes in July | 0 of 160 | 60 | 61 |
+
+A limit of 0.5 K gave 4 false faults instead of 2. The rule works in buildings whose thermostat is ideal, but two healthy homes would stop the policy within 8 days,
+and 9 of 40 never showed the offset. Like the first attempt, it cannot see an offset of the thermostat's own sensor. It was not kept. Two consecutive days were not tried.
+
 **Tests.** `test_gradual_harm_is_refused` in tests/agent/test_return_check.py. `test_sensor_offset_of_one_kelvin_is_reported` in tests/known_issues/test_controller.py is expected to fail.

@@ -13,7 +13,7 @@ from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.protocol import codec
-from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity
+from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, RefusalReason
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, MemoryStore, World
 
 
@@ -167,6 +167,18 @@ def test_lost_fetches_do_not_silence_an_agent_on_a_full_disk(byte_budget, lost_c
     world.run_until(lambda: len(device.requests) == lost_count, 30)
     device.loss = 0.0
     world.run_until(lambda: may_act(device), 60)
+
+
+@pytest.mark.parametrize("byte_budget", [10_000, 30_000, 60_000])
+def test_replayed_counter_does_not_delay_the_policy_on_a_read_only_disk(byte_budget):
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FailingStore(), byte_budget=byte_budget)
+    device.store.error_number = errno.EROFS
+    for _ in range(8):
+        world.run_until(lambda: may_act(device), 20)
+        world.run_for(HOUR)
+        device.start_agent()
+    assert any(getattr(reply[-1], "reason", None) == RefusalReason.REPLAYED for reply in device.replies)
 
 
 def test_lease_expires_without_a_poll(device):

@@ -98,6 +98,8 @@ class Channel:
         """What a duplicate of a request can cause."""
         self._sent: dict[bytes, SentRequest] = {}
         self._counter = 0
+        self.prefers_cookie = False
+        """Set by the sender if a round trip for a cookie is better than the bytes of optional padding."""
         self._cookie = EMPTY_COOKIE
         self._rejected_cookie_count = 0
         self._last_reply_time = self._report_resume_time = -math.inf
@@ -261,6 +263,8 @@ class Channel:
 
     def needs_padding(self, now: float) -> bool:
         """Return True if a fetch is unlikely to have a valid cookie, and a part is worth the padding."""
+        if self.prefers_cookie:
+            return self.pads_fetches
         if self._cookie == EMPTY_COOKIE:
             return self.link.first_failure_time == math.inf  # on most links, the first fetch is only late
         return self.pads_fetches or (self.link.is_slow and now > self._last_reply_time + _ABSENCE_SECONDS)

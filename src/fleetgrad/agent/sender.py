@@ -198,6 +198,10 @@ class Sender:
             submission_bytes = self._channel.max_submission_exchange_bytes
             if self._displaces_fetch(submission_bytes):
                 byte_limit = 0
+        # An unsaved counter can be refused as `REPLAYED`, and the fetch must then fit a second time.
+        self._channel.prefers_cookie = (
+            self.has_unsaved_meter and self.count_affordable_padded_fetches(now) < 2
+        )
         transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)
         if not is_hedge:
             self.is_over_budget = transmission is None
