@@ -18,6 +18,7 @@ from fleetgrad.coordinator.entries import ChainError, Enrolment, EntryBody, Roun
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.rotation import create_rotation_change
 from fleetgrad.coordinator.rounds import RoundResult, compute_round, remove_replaced_keys
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State, create_entry
@@ -142,13 +143,18 @@ def _has_same_candidates(pulled: State, state: State) -> bool:
 def _append_result(
     committed: CommittedState, parent_index: int, result: RoundResult, candidates: list[Candidate]
 ) -> RoundCommit:
-    """An automatic rollback precedes its paused round. It is certain once its pause is appended."""
+    """An automatic rollback or change of the rotation precedes its paused round.
+
+    A rollback is certain once its pause is appended.
+    """
     body = result.body
     if pause := result.step_result and create_automatic_pause(committed, result.step_result):
         body = replace(body, pause_reason=pause.reason)
         parent_index = yield from _append_body(committed, parent_index, pause)
         rollback = create_planned_entry(committed) if parent_index else None
         parent_index = (yield from _append_body(committed, parent_index, rollback)) if rollback else 0
+    elif result.has_too_few_rows and (change := create_rotation_change(committed)):
+        parent_index = yield from _append_body(committed, parent_index, change)
     is_appended = parent_index and (yield from _append_body(committed, parent_index, body, candidates))
     return body if is_appended else None
 

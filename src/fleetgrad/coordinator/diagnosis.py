@@ -19,6 +19,7 @@ from fleetgrad.learning.interface import StepResult
 from fleetgrad.protocol.messages import OutcomeCode
 
 QUARANTINE_RULE = "quarantine"
+INACTIVE_BLOCK_RULE = "inactive_block"
 
 _MAX_STATISTIC = 2.5
 """In deviations. Honest rows have heavy tails, and one of them must not make its device a suspect."""
@@ -68,7 +69,8 @@ def _explain_refusal(state: State, candidate: Candidate, code: OutcomeCode) -> R
         return RowRefusal(_RULES_BY_CODE[code])
     score = (state.version - candidate.base_version) / max(state.config.max_version_lag, 1)
     if candidate.base_version >= state.min_base_version:
-        return RowRefusal("outdated_settings" if candidate.has_outdated_settings else "inactive_block", score)
+        rule = "outdated_settings" if candidate.has_outdated_settings else INACTIVE_BLOCK_RULE
+        return RowRefusal(rule, score)
     is_too_old = state.version - candidate.base_version > state.config.max_version_lag
     return RowRefusal("version_lag" if is_too_old else "invalidated_version", score)
 

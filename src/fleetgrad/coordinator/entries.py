@@ -176,6 +176,8 @@ class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
     config: CoordinatorConfig
     assigned_names: tuple[str, ...] = ()
     """The settings that the operator named. Empty before release 0.6.0."""
+    reason: str = ""
+    """Why the learner made the change. Empty for an operator's."""
 
 
 class JobPart(_Record, frozen=True, tag="job_part"):

@@ -35,7 +35,7 @@ def find_expected_agents(committed: CommittedState, slots: SlotAssigner, active_
         if window.last_round < state.first_open_round:
             continue
         end_round = _find_decision_end(committed, window.first_round)
-        agents = _find_recent_agents(committed, first_round, end_round, active_count, quarantined)
+        agents = find_recent_agents(committed, first_round, end_round, active_count, quarantined)
         if agents or end_round > _MAX_SEARCHED_ROUNDS:
             found_count = min(found_count, len(agents))
         for slot_round, agent_indexes in _group_agents_by_slot(slots, agents, window).items():
@@ -53,7 +53,7 @@ def _find_decision_end(committed: CommittedState, first_round: int) -> int:
 
 
 @lru_cache(maxsize=2)
-def _find_recent_agents(
+def find_recent_agents(
     committed: CommittedState, first_round: int, end_round: int, min_count: int, quarantined: frozenset[int]
 ) -> frozenset[int]:
     """Return the agents with a row from `first_round` until before `end_round`.

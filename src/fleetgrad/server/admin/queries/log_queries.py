@@ -163,9 +163,10 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
             action, details = "pause" if reason else "resume", [reason or ("automatic" if plan else "")]
         case entries.Rollback(source_version=source_version, step=step, reason=reason):
             action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
-        case entries.Reconfiguration(config=config, assigned_names=names):
+        case entries.Reconfiguration(config=config, assigned_names=names, reason=reason):
             values = msgspec.structs.asdict(config)
-            action, details = "configure", [f"{name}={values.get(name)}" for name in names or values]
+            assignments = [f"{name}={values.get(name)}" for name in names or values]
+            action, details = "configure", [*assignments, reason]
         case entries.Rollout(fraction=fraction, reason=reason) as rollout:
             texts = [
                 f"{format_labels(share.labels)}: {share.fraction}" for share in list_current_shares(rollout)

@@ -1,0 +1,65 @@
+"""Lengthening the default rotation when submissions that lack the active block keep rounds paused.
+
+On a slow link, an agent predicts the active block of its slot. Before release 0.7.0 it allowed for few pauses,
+so each pause made more submissions stale, and their unused slots caused further pauses. Two blocks of a longer
+rotation cover every version that such a slot can have (journal/bound-3-pauses-on-slow-links.md).
+"""
+
+from functools import lru_cache
+from itertools import islice
+
+from msgspec.structs import replace
+
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.diagnosis import INACTIVE_BLOCK_RULE, decode_diagnosis
+from fleetgrad.coordinator.entries import Reconfiguration, Round
+from fleetgrad.coordinator.expected_agents import find_recent_agents
+from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.slots import Window
+
+_DEFAULT_ROTATION_VERSIONS = CoordinatorConfig().rotation_versions
+_MIN_HONEST_STALE_FRACTION = 0.1
+"""Of the population, beyond `max_adversary_fraction`. About 7% of the default links need a third block."""
+_CHANGE_REASON = "automatic: submissions without the active block kept rounds paused"
+
+
+def create_rotation_change(committed: CommittedState) -> Reconfiguration | None:
+    """Return the entry body that doubles `rotation_versions`, if the previous window shows the need."""
+    state, config = committed.state, committed.state.config
+    # Any other value is an operator's choice, or the result of this change.
+    is_default = config.rotation_versions == _DEFAULT_ROTATION_VERSIONS
+    needs_prediction = config.rotation_versions < config.max_version_lag and state.spec.block_count > 2
+    if not (is_default and needs_prediction and len(state.windows) > 1):
+        return None
+    stale_fraction = _compute_stale_fraction(committed, state.windows[0])
+    if stale_fraction <= config.max_adversary_fraction + _MIN_HONEST_STALE_FRACTION:
+        return None
+    changed = replace(config, rotation_versions=2 * config.rotation_versions)
+    return Reconfiguration(changed, ("rotation_versions",), _CHANGE_REASON)
+
+
+@lru_cache(maxsize=1)
+def _compute_stale_fraction(committed: CommittedState, window: Window) -> float:
+    """Return the share of the active agents that lacked the active block, or 0 if most rounds committed.
+
+    Only agents that had a row before `window` count, so that other enrolled devices cannot raise the share.
+    """
+    rounds = list(islice(committed.iterate_rounds(window.first_round), window.round_count))
+    forecast = rounds[0].forecast
+    if forecast is None or 2 * sum(body.step is None for body in rounds) <= len(rounds):
+        return 0.0
+    active_agents = find_recent_agents(
+        committed, window.first_round, window.first_round, forecast.population, committed.list_quarantined()
+    )
+    stale_agents = {index for body in rounds for index in _list_agents_without_active_block(body)}
+    return len(stale_agents & active_agents) / max(len(active_agents), forecast.population)
+
+
+def _list_agents_without_active_block(body: Round) -> list[int]:
+    diagnosis = decode_diagnosis(body.diagnosis)
+    if diagnosis is None:
+        return []
+    agent_indexes = decode_manifest_table(body.manifest)["agent_index"].tolist()
+    records = zip(agent_indexes, diagnosis.rule_indexes, strict=True)
+    return [index for index, rule_index in records if diagnosis.rules[rule_index] == INACTIVE_BLOCK_RULE]

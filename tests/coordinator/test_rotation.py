@@ -1,0 +1,77 @@
+"""The learner doubles the default rotation if submissions without the active block keep rounds paused."""
+
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.coordinator.entries import Device, Enrolment, OperatorPause, Reconfiguration
+from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.server.admin.queries.log_queries import describe_entry
+from fleetgrad.simulation.virtual import commit_local_round
+from tests.coordinator.harness import SLOTS, Coordinator
+
+WINDOW_ROUNDS = 4
+ACTIVE_AGENTS, OFFLINE_AGENTS = range(1, 1001), range(1001, 5001)
+
+
+def run_windows(coordinator, window_count, row_agents, stale_agents=(), **stale_fields):
+    """Each agent submits once per window. Return the count of new versions."""
+    first_version = coordinator.state.version
+    (gradient, _) = coordinator.clients[0].create_submission().gradients.values()
+    for _ in range(window_count * WINDOW_ROUNDS):
+        state = coordinator.state
+        fields = (state.window.index, state.version, bytes(8))
+        candidates = [Candidate(index, *fields, gradient) for index in row_agents]
+        candidates += [replace(Candidate(index, *fields, b""), **stale_fields) for index in stale_agents]
+        candidates = [c for c in candidates if SLOTS.has_slot(c.agent_index, state.slot_span)]
+        commit_local_round(coordinator.archive, coordinator.learner, SLOTS, candidates, 0.0)
+    return coordinator.state.version - first_version
+
+
+def create_steady_coordinator(**settings):
+    windows = {"min_window_rounds": WINDOW_ROUNDS, "max_window_rounds": WINDOW_ROUNDS}
+    defaults = {"min_active_agents": len(ACTIVE_AGENTS), "max_version_lag": 60, "rotation_versions": 30}
+    coordinator = Coordinator(1, **windows | defaults | settings)
+    coordinator.commit(Enrolment([Device(f"device-{i}", bytes(32)) for i in range(1, OFFLINE_AGENTS.stop)]))
+    run_windows(coordinator, 3, ACTIVE_AGENTS)
+    return coordinator
+
+
+def test_rotation_doubles_once_and_the_audit_names_the_cause():
+    coordinator = create_steady_coordinator()
+    archive, config = coordinator.archive, coordinator.state.config
+    run_windows(coordinator, 6, ACTIVE_AGENTS[:300], ACTIVE_AGENTS[300:])
+    assert coordinator.state.config == replace(config, rotation_versions=60)
+    (entry,) = [e for e in archive.iterate_admin_entries() if isinstance(e.body, Reconfiguration)]
+    assert describe_entry(archive, entry).details.startswith("rotation_versions=60; automatic: ")
+    assert run_windows(coordinator, 3, ACTIVE_AGENTS) >= 2 * WINDOW_ROUNDS
+
+
+@pytest.mark.parametrize(
+    ("stale_agents", "stale_fields"),
+    [
+        ((), {}),
+        ([*ACTIVE_AGENTS[800:], *OFFLINE_AGENTS], {}),
+        (ACTIVE_AGENTS[300:], {"has_outdated_settings": True}),
+        (ACTIVE_AGENTS[300:], {"is_malformed": True}),
+    ],
+    ids=["outage", "hostile_fifth_and_inactive_devices", "outdated_settings", "malformed"],
+)
+def test_pauses_with_another_cause_keep_the_rotation(stale_agents, stale_fields):
+    coordinator = create_steady_coordinator()
+    assert run_windows(coordinator, 4, ACTIVE_AGENTS[:300], stale_agents, **stale_fields) < WINDOW_ROUNDS
+    assert coordinator.state.config.rotation_versions == 30
+
+
+@pytest.mark.parametrize("settings", [{"rotation_versions": 29}, {"max_version_lag": 30}])
+def test_chosen_or_sufficient_rotation_is_kept(settings):
+    coordinator = create_steady_coordinator(**settings)
+    config = coordinator.state.config
+    assert run_windows(coordinator, 4, ACTIVE_AGENTS[:300], ACTIVE_AGENTS[300:]) < WINDOW_ROUNDS
+    assert coordinator.state.config == config
+
+
+def test_operator_pause_keeps_the_rotation():
+    coordinator = create_steady_coordinator()
+    coordinator.commit(OperatorPause("maintenance"))
+    run_windows(coordinator, 4, ACTIVE_AGENTS[:300], ACTIVE_AGENTS[300:])
+    assert coordinator.state.config.rotation_versions == 30
