@@ -19,8 +19,38 @@ Seed 2 commits 135 instead of 75. With 400 online, 226 of 360 rounds commit inst
 **Test.** `test_slow_link_has_the_active_block_while_three_of_eight_rounds_pause` in `tests/agent/test_outage.py`. Without the fix, 19 of 61 submissions are stale.
 
 **Cost.** After many pauses, a slow agent's submission less often has the block for a missed slot.
-The fix is in the agent, so a fleet of earlier firmware whose links are all this slow still pauses most rounds.
 
-**Open.** With the block choice of 0.6.0's agents, the same run commits 45 rounds and refuses 42%. Release 0.6.0 commits 151, including every round from 100 on, and refuses 9% (one seed each).
-No further fix on the server has been tried, and no expected-failure test shows this yet.
-Stale submissions are not the only cause: rounds 100 to 105 have few, yet four of them pause. The recent active count is then 105, with about 140 new rows a round, and no agent is expected.
+## Second fix: agents of release 0.6.0
+
+The first fix is in the agent. With the block choice of 0.6.0's agents, the tester's run committed 45 rounds, and release 0.6.0 committed 151.
+The runs below rebuild it, with links of 590 to 600 s and the small task of `experiments/fleet_cycles.py`.
+
+**Cause.** The same loop. We had suspected a second cause, but `rotation_versions = 60` alone ends the pauses: two blocks then cover every version that a slot can have.
+A steady fleet enters the loop too. After a cluster's outage of 10 minutes, it still paused most rounds 100 minutes later.
+
+**Fix.** The learner appends a `Reconfiguration` that doubles the default rotation, before a round that pauses for too few rows. It does so if most rounds of the previous window paused,
+and over 30% of the agents that had a row before that window lacked the active block. A hostile fifth cannot reach that alone. The bound and the pause rule are unchanged.
+Agents read the rotation from each reply, and release 0.6.0 decodes the entry, whose `reason` is a new trailing field.
+
+| Option, on seed 0 | Versions in 240 rounds | Verdict |
+|---|---|---|
+| Release 0.6.0 | 157 | Its bound lets adversaries choose their rounds |
+| Before | 51 (seed 1: 49) | |
+| Refuse only an agent's oldest stale submission in a round | 51 | Failed |
+| Keep a submission without the active block until the agent has sent two more | 56 | Failed. The last 27 rounds all paused |
+| Count a stale submission as a used slot | 139 | Unsafe: adversaries could replace those agents' rows |
+| Step on the next block, which most stale submissions have | Not built | The protocol states which block each version changes |
+| A rotation of 60 from the start | 142 | As a default, it would change every seeded run, and no stored job |
+| **Double the rotation when needed** | 88 (seed 1: 89) | Chosen. The change comes in round 121, and 40 of the last 40 rounds commit (seed 1: 38; before: 10) |
+
+After the outage, the fleet commits each of the last 90 of 420 rounds, instead of 13 of them.
+
+**Test.** `tests/simulation/test_released_agents.py` and `tests/coordinator/test_rotation.py`.
+
+**Cost.**
+
+- Recovery takes 60 to 100 rounds after the change, because the submissions in transit follow the old rotation. From version 30 on, the change also moves the active block: after the outage, 64 rounds in a row paused.
+  An operator avoids the loop by setting `rotation_versions=60` in advance.
+- The longer rotation stays. The attack matrix was not run with it.
+- A rotation other than 30 is never changed, so a shorter one can still pause such a fleet.
+- Agents with the first fix did not trigger the change after the same outage (at most 26% lacked the block), and their fleet committed about half of the next 150 rounds.
