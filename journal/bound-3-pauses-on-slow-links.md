@@ -43,7 +43,7 @@ Agents read the rotation from each reply, and release 0.6.0 decodes the entry, w
 | A rotation of 60 from the start | 142 | As a default, it would change every seeded run, and no stored job |
 | **Double the rotation when needed** | 88 (seed 1: 89) | Chosen. The change comes in round 121, and 40 of the last 40 rounds commit (seed 1: 38; before: 10) |
 
-After the outage, the fleet commits each of the last 90 of 420 rounds, instead of 13 of them.
+After the outage, the fleet commits each of the last 90 of 420 rounds, instead of 15 of them.
 
 **Test.** `tests/simulation/test_released_agents.py` and `tests/coordinator/test_rotation.py`.
 
@@ -53,4 +53,4 @@ After the outage, the fleet commits each of the last 90 of 420 rounds, instead o
   An operator avoids the loop by setting `rotation_versions=60` in advance.
 - The longer rotation stays. The attack matrix was not run with it.
 - A rotation other than 30 is never changed, so a shorter one can still pause such a fleet.
-- Agents with the first fix did not trigger the change after the same outage (at most 26% lacked the block), and their fleet committed about half of the next 150 rounds.
+- Agents with the first fix did not trigger the change after the same outage (at most 26% lacked the block), and their fleet committed 85 of the next 148 rounds.
