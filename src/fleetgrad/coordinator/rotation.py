@@ -1,8 +1,8 @@
 """Lengthening the default rotation when submissions that lack the active block keep rounds paused.
 
-On a slow link, an agent predicts the active block of its slot. Before release 0.7.0 it allowed for few pauses,
-so each pause made more submissions stale, and their unused slots caused further pauses. Two blocks of a longer
-rotation cover every version that such a slot can have (journal/bound-3-pauses-on-slow-links.md).
+On a slow link, an agent predicts the active block of its slot. Agents before release 0.7.0 allow for few
+pauses, so each pause makes more submissions stale, and their unused slots cause further pauses. Two blocks
+of a longer rotation cover every version that such a slot can have (journal/bound-3-pauses-on-slow-links.md).
 """
 
 from functools import lru_cache
