@@ -36,7 +36,7 @@ _SIGNIFICANT_NAME = re.compile(
 )
 SIGNIFICANT_VALUE = re.compile(
     r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|hour.ending"
-    r"|\b(export|generation)"
+    r"|export|generation"
     rf"|{EXPLICIT_ZONE}|^\s*(wh|[km]w|watts?|pence|[ep]t|[+-]\d\d:\d\d)\s*$"
     r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
 )
@@ -109,7 +109,11 @@ class Schema:
         return [name for name in names if name and name not in known]
 
     def refuse_significant_columns(self, path: Path, unread: Columns, file_format: FileFormat) -> None:
-        if names := [name for name, texts in unread.items() if not _is_insignificant(name, texts)]:
+        names = [name for name, texts in unread.items() if not _is_insignificant(name, texts)]
+        self.refuse_unread_columns(path, names, file_format)
+
+    def refuse_unread_columns(self, path: Path, names: list[str], file_format: FileFormat) -> None:
+        if names:
             ignored = json.dumps([*file_format.ignored_columns, *names], ensure_ascii=False)
             raise InputError(
                 f"{path}: unread columns may change the meaning of a row: {', '.join(names)}. In "

@@ -21,6 +21,7 @@ from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
 from fleetgrad.config.tables import MAX_HEADER_LINE, SPACES, Table, find_header, normalize_name, open_text
 from fleetgrad.config.units import read_unit_factors
 from fleetgrad.errors import InputError
+from fleetgrad.reports.rollout.channel_columns import find_channel_columns
 from fleetgrad.reports.rollout.joined_tables import refuse_different_tables
 from fleetgrad.reports.rollout.meter_format import (
     EXPORT_COLUMN,
@@ -137,6 +138,9 @@ class _MeterFile:
             raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
         texts_by_name = {name: self.create_table(name).columns[name] for name in unread}
         METER_SCHEMA.refuse_significant_columns(path, texts_by_name, self.format)
+        varying_names = [name for name, texts in texts_by_name.items() if len(set(texts)) > 1]
+        channel_names = find_channel_columns(self.rows, self.roles["meter"], varying_names)
+        METER_SCHEMA.refuse_unread_columns(path, channel_names, self.format)
         for name in unnamed:
             refuse_unnamed_columns(path, self.create_table(name).columns[name])
 
