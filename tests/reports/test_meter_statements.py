@@ -15,12 +15,26 @@ def read_meter_text(directory, text):
 
 
 @pytest.mark.parametrize("zone", ["UTC", "MST", "EDT"])
-def test_export_time_does_not_hide_another_zone(tmp_path, zone):
+@pytest.mark.parametrize("separator", ["\n", ". "])
+def test_export_time_does_not_hide_another_zone(tmp_path, zone, separator):
     with pytest.raises(InputError, match="names the zone"):
-        read_meter_text(tmp_path, f"Exported 2026-07-15 09:00 MDT\nAll times are {zone}\n{METER_TABLE}")
+        read_meter_text(
+            tmp_path, f"Exported 2026-07-15 09:00 MDT{separator}All times are {zone}\n{METER_TABLE}"
+        )
 
 
-@pytest.mark.parametrize("zones", ["MST/MDT", "MDT or MST", "Mountain Time (MST/MDT)"])
+@pytest.mark.parametrize(
+    "zones",
+    [
+        "MST/MDT",
+        "MDT or MST",
+        "Mountain Time (MST/MDT)",
+        "MST, MDT",
+        "MST in winter and MDT in summer",
+        "America/Denver (MST)",
+        "Mountain Standard Time or Mountain Daylight Time",
+    ],
+)
 def test_pair_of_seasonal_abbreviations_is_accepted(tmp_path, zones):
     expected_start = read_meter_text(tmp_path, METER_TABLE).starts[0]
     assert read_meter_text(tmp_path, f"All times are {zones}\n{METER_TABLE}").starts[0] == expected_start

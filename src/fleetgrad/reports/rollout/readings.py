@@ -48,7 +48,7 @@ class MeterReadings:
     implausible_kwh: dict[int, FloatArray] = field(default_factory=dict)
     """The readings that were replaced with NaN, by meter index."""
     ambiguous_readings: dict[int, tuple[IntArray, FloatArray]] = field(default_factory=dict)
-    """The (interval indexes, kWh) of those that could also be a shed load and its rebound."""
+    """The (interval indexes, kWh) of those, and of short gaps, that could be a shed load and its rebound."""
 
     def include_ambiguous_readings(self) -> "MeterReadings":
         energies = self.energy_kwh.copy()
@@ -179,6 +179,13 @@ def _find_possibly_constant_meters(energies: FloatArray, day_length: int) -> Boo
     return np.asarray(~(is_varying & is_change.any(axis=1)))
 
 
+def _find_short_gaps(is_present: BoolArray, interval_seconds: float) -> IntArray:
+    """Return the indexes of one meter's missing readings that may be zeros which the export omitted."""
+    max_length = round(_MAX_TRUE_ZERO_HOURS * HOUR_SECONDS / interval_seconds)
+    is_long = _find_long_runs(is_present.astype(np.float64), max_length + 1)
+    return np.flatnonzero(~is_present & ~is_long)
+
+
 def screen_readings(readings: MeterReadings) -> MeterReadings:
     """Remove error codes, stuck readings and meters in another unit. Overwrites `readings.energy_kwh`.
 
@@ -195,6 +202,7 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     day_length = round(DAY_SECONDS / readings.interval_seconds)
     is_suspect = (np.fmax(maxima, -minima) > limit) | np.isin(minima, (0, *_NEGATIVE_CODES))
     is_suspect |= ~is_present.all(axis=1) | (np.diff(readings.starts) > readings.interval_seconds).any()
+    is_mostly_present = is_present.mean(axis=0) > 0.5
     for meter_index in np.flatnonzero(
         is_suspect | has_isolated_readings | _find_possibly_constant_meters(energies, day_length)
     ).tolist():
@@ -208,9 +216,15 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
         indexes, remaining = np.flatnonzero(is_present[meter_index])[~is_implausible], values[~is_implausible]
         is_dropout = _find_dropouts(readings.starts[indexes], remaining, readings.interval_seconds)
         is_implausible[~is_implausible] = is_dropout
-        is_ambiguous = is_dropout & ((remaining == 0) | np.append(False, remaining[:-1] == 0))
-        if is_ambiguous.any():
-            ambiguous_readings[meter_index] = indexes[is_ambiguous], remaining[is_ambiguous]
+        gap_indexes = _find_short_gaps(is_present[meter_index], readings.interval_seconds)
+        gap_indexes = gap_indexes[is_mostly_present[gap_indexes]]
+        follows_zero = np.append(False, remaining[:-1] == 0) | np.isin(indexes - 1, gap_indexes)
+        is_ambiguous = is_dropout & ((remaining == 0) | follows_zero)
+        if is_ambiguous.any() or len(gap_indexes):
+            ambiguous_readings[meter_index] = (
+                np.append(indexes[is_ambiguous], gap_indexes),
+                np.append(remaining[is_ambiguous], np.zeros(len(gap_indexes))),
+            )
         if is_implausible.any():
             implausible_kwh[meter_index] = np.append(
                 values[is_implausible], implausible_kwh.get(meter_index, [])

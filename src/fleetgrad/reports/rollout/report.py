@@ -281,4 +281,6 @@ def create_report(
     if not readings.ambiguous_readings:
         return report
     alternative = _compare_period(readings.include_ambiguous_readings(), experiment, time_zone, calendars)
-    return _include_reference(report, alternative, "the zeros and later peaks that count as meter outages")
+    return _include_reference(
+        report, alternative, "the gaps, zeros and later peaks that count as meter outages"
+    )

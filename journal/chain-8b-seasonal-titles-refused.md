@@ -1,0 +1,9 @@
+# chain-8b: titles that name both seasons were refused
+
+Found by a model tester. The fix of [manual-3](manual-3-ignored-file-statements.md) refused `Times: EST in winter and EDT in summer` and `Time zone: America/New_York (EST)` in July, which 0.6.0 reads correctly.
+
+**Cause.** `find_seasonal_pairs` knew only adjacent abbreviations.
+
+**Fix.** The other season's name is accepted on any line that has the current name and no time of day.
+
+**Test.** `test_pair_of_seasonal_abbreviations_is_accepted` in tests/reports/test_meter_statements.py
