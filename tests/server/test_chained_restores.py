@@ -11,7 +11,7 @@ from fleetgrad.deployment import backup
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.operator_harness import ArchiveCluster
-from tests.server.test_receipts import create_rotation, generate_command
+from tests.server.test_receipts import create_rotation, deny_listing, generate_command
 
 
 @pytest.fixture
@@ -111,6 +111,55 @@ def test_restore_applies_the_copies_from_another_directory_of_the_same_cluster(c
     expected_state = cluster.read_state()
     cluster.restore_backup(backup_directory, operators=[])
     assert cluster.read_state() == expected_state
+
+
+@pytest.mark.parametrize("has_outdated_copy", [False, True])
+@pytest.mark.parametrize("depth", [0, 1, 2], ids=["file", "path_directory", "key_directory"])
+def test_unreadable_copy_of_a_moved_directory_fails_the_restore(
+    cluster, monkeypatch, depth, has_outdated_copy
+):
+    shutil.copytree(*cluster.operators, dirs_exist_ok=True)
+    backup_directory, old_paths = create_backup(cluster), set(cluster.root.glob("state/**/*.msgpack"))
+    cluster.run_command("agents", "revoke", "a")
+    move_cluster(cluster)
+    (path,) = set(cluster.root.glob("state/**/*.msgpack")) - old_paths
+    if depth:
+        deny_listing([path, path.parent][depth - 1], monkeypatch)
+    else:
+        path.write_bytes(b"")
+    with pytest.raises(InputError, match=r"cannot (read|list)"):
+        cluster.restore_backup(backup_directory, operators=[1] * has_outdated_copy)
+
+
+def test_damaged_copy_of_an_intact_receipt_is_ignored(cluster):
+    backup_directory = create_backup(cluster)
+    cluster.run_command("agents", "revoke", "a")
+    for path in cluster.root.glob("state/**/*.msgpack"):
+        path.write_bytes(b"")
+    assert cluster.restore_backup(backup_directory, operators=[])["reapplied_revocation_count"] == 1
+
+
+def test_bundle_in_a_relative_directory_counts_as_passed(cluster, monkeypatch):
+    backup_directory = create_backup(cluster)
+    cluster.run_command("agents", "revoke", "a")
+    (cluster.root / "cluster").rename(cluster.root / "failed")
+    restore_in_place(cluster, backup_directory, "--receipts", cluster.root / "failed")
+    monkeypatch.chdir(cluster.root)
+    report = cluster.restore_backup(backup_directory, "--receipts", "cluster/administrator", operators=[])
+    assert report["reapplied_revocation_count"] == 1
+
+
+def test_bundle_beside_a_passed_receipts_directory_applies_while_the_original_is_present(cluster):
+    backup_directory = create_backup(cluster)
+    for index in (1, 2):
+        cluster.restore_backup(backup_directory, operators=[-1])
+        cluster.operators.append(cluster.root / f"restored-{index}" / "administrator")
+        cluster.run_command("agents", "revoke", "ab"[index - 1], operator=-1)
+    delete_copies(cluster)
+    report = cluster.restore_backup(
+        backup_directory, "--receipts", cluster.operators[-1] / "receipts", operators=[]
+    )
+    assert report["reapplied_revocation_count"] == 2
 
 
 def test_receipts_of_a_deleted_trial_are_not_applied(cluster):

@@ -2,7 +2,7 @@
 
 import contextlib
 import glob
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from fleetgrad.server.admin.client.receipts import (
     TRIAL_FILE,
     Receipt,
     create_receipt_name,
+    describe_unlistable_copies,
     list_copy_directories,
     parse_bundle_version,
     read_receipts,
@@ -77,17 +78,28 @@ def _is_bundled(path: Path) -> bool:
 
 
 def _read_directories(
-    archive: Archive, directories: Sequence[Path], public_keys: Sequence[bytes]
+    archive: Archive,
+    directories: Sequence[Path],
+    public_keys: Sequence[bytes],
+    read_paths: Iterable[Path] = (),
 ) -> ReceiptFiles:
-    """Return each receipt once. Its own file has priority over a bundle, and then the last directory."""
+    """Return each receipt once. Its own file has priority over a bundle, and then the last directory.
+
+    A damaged file is no failure if an intact one has its name, here or in `read_paths`.
+    """
     results = [read_receipts(path, public_keys) for path in directories]
     receipts = {path: receipt for receipts, _ in results for path, receipt in receipts.items()}
     unique_paths = {path.name: path for path in sorted(receipts, key=lambda path: not _is_bundled(path))}
     versions = {path: parse_bundle_version(path) for path in {path.parent for path in receipts}}
     replayed_paths = {path for path, version in versions.items() if version and archive.has_version(version)}
+    intact_paths = [*receipts, *read_paths]
+    intact_names = {path.name for path in intact_paths} | {
+        p.parent.name for p in intact_paths if _is_bundled(p)
+    }
+    failures = {path: text for _, texts in results for path, text in texts.items()}
     return ReceiptFiles(
         {path: receipts[path] for path in unique_paths.values()},
-        list(dict.fromkeys(text for _, texts in results for text in texts)),
+        [text for path, text in failures.items() if path.name not in intact_names],
         frozenset(path.name for path in receipts if path.parent in replayed_paths),
     )
 
@@ -127,9 +139,7 @@ def _read_with_source(
             "and so may be later ones" + "".join(f" (there are copies in {path})" for path in copy_paths)
         )
     passed_items = {
-        name: item
-        for name, item in read_items.items()
-        if any(map(item[0].is_relative_to, [*directories, source_path]))
+        name: item for name, item in read_items.items() if directories or item[0].is_relative_to(source_path)
     }
     expected_items = dict.fromkeys(copy_paths, read_items)
     if _is_source_present(source):
@@ -138,6 +148,7 @@ def _read_with_source(
         omitted_paths = later_paths - {path for path, _ in passed_items.values()}
         files = files._replace(receipts={p: r for p, r in files.receipts.items() if p not in omitted_paths})
     else:
+        failures += describe_unlistable_copies(public_keys)
         expected_items = dict.fromkeys(_list_renamed_directories(source_path), passed_items)
         expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
     for path, items in expected_items.items():
@@ -163,7 +174,9 @@ def collect_receipts(
         files = _read_with_source(archive, source, directories, public_keys)
     read_names = {path.name for path in files.receipts}
     all_keys = add_later_public_keys(archive, (), public_keys)
-    copies = _read_directories(archive, list_copy_directories(all_keys), all_keys).receipts
+    copies, copy_failures, *_ = _read_directories(
+        archive, list_copy_directories(all_keys), all_keys, files.receipts
+    )
     own_paths, restored_paths = _split_later_paths(archive, copies)
     copies = {path: receipt for path, receipt in copies.items() if path.name not in read_names}
     # A restored cluster may have been a test, so only its restore's own receipt, a stop, applies unasked.
@@ -171,6 +184,7 @@ def collect_receipts(
     omitted_paths = restored_paths - applied_paths
     return files._replace(
         receipts=files.receipts | {path: r for path, r in copies.items() if path in applied_paths},
+        failures=list(dict.fromkeys(files.failures + copy_failures)),
         omitted_receipts={path: r for path, r in copies.items() if path in omitted_paths},
     )
 

@@ -94,6 +94,19 @@ def list_copy_directories(server_public_keys: Sequence[bytes], directory: Path |
     return [root / match for root in roots for match in sorted(glob.glob(name, root_dir=root))]
 
 
+def describe_unlistable_copies(server_public_keys: Sequence[bytes]) -> list[str]:
+    """Describe the errors that make `list_copy_directories` omit directories."""
+    failures = []
+    for key in server_public_keys:
+        try:
+            os.scandir(_get_copies_root(key)).close()
+        except (FileNotFoundError, NotADirectoryError, RuntimeError):
+            continue
+        except OSError as error:
+            failures.append(f"cannot list the copies of receipts under XDG_STATE_HOME: {error}")
+    return failures
+
+
 def _write_with_copy(path: Path, content: bytes, directory: Path, server_public_key: bytes) -> None:
     """`directory` is the receipts directory. The copy is optional, since a service may have no home."""
     write_file_durably(path, content)
@@ -163,7 +176,7 @@ def _read_bundle(path: Path) -> dict[Path, Receipt]:
 
 def read_receipts(
     directory: Path, server_public_keys: Sequence[bytes]
-) -> tuple[dict[Path, Receipt], list[str]]:
+) -> tuple[dict[Path, Receipt], dict[Path, str]]:
     """Return one cluster's receipts below `directory` by path, and a description of each failure.
 
     The path of a bundled receipt is that of its bundle, followed by its name.
@@ -173,8 +186,8 @@ def read_receipts(
     paths = [Path(parent, name) for parent, _, names in tree for name in names]
     if directory.name == RECEIPTS_DIRECTORY:
         paths += directory.parent.glob(BUNDLE_PATTERN)
-    failures = [f"cannot list the receipts in {error.filename}: {error.strerror}" for error in errors]
-    failures += [f"{path} is not a directory" for path in paths if path.name == RECEIPTS_DIRECTORY]
+    failures = {Path(e.filename): f"cannot list the receipts in {e.filename}: {e.strerror}" for e in errors}
+    failures |= {path: f"{path} is not a directory" for path in paths if path.name == RECEIPTS_DIRECTORY}
     receipts = {}
     for path in paths:
         is_bundle = path.match(BUNDLE_PATTERN) and not path.suffix
@@ -184,7 +197,7 @@ def read_receipts(
             elif path.match("*-*-*.msgpack"):
                 receipts[path] = _read_receipt(path)
         except (OSError, ValueError, zlib.error) as error:
-            failures.append(f"cannot read the {'receipts in' if is_bundle else 'receipt'} {path}: {error}")
+            failures[path] = f"cannot read the {'receipts in' if is_bundle else 'receipt'} {path}: {error}"
     prefixes = tuple(f"{_get_cluster_prefix(key)}-" for key in server_public_keys)
     own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(prefixes)}
     last_path = max(
@@ -193,7 +206,7 @@ def read_receipts(
         default=None,
     )
     if last_path and last_path not in own_receipts:
-        failures.append(
+        failures[last_path] = (
             f"the newest receipt {last_path} lacks prefix={prefixes[-1]}, so it is another cluster's, "
             "or the server key was replaced or is damaged"
         )
