@@ -9,4 +9,5 @@ A restored cluster released a quarantine or set a label back. The restore of an 
 
 **Test.** tests/server/test_chained_restores.py::test_generated_chain_of_restores_loses_no_change now accepts no refusal and no difference.
 
-**Cost.** A restore reads all devices once, and once more for each earlier restore that it repeats. After a restore by 0.6.0, which left no digest, the refusal remains.
+**Cost.** A restore reads all devices once, and once more for each earlier restore that it repeats. With 100,000 devices, three successive restores took 3.9, 5.8 and 7.1 s instead of 2.4 to 2.7 s
+(one run each, on a shared machine, with the other fixes of these receipts). After a restore by 0.6.0, which left no digest, the refusal remains.
