@@ -44,6 +44,8 @@ Agents read the rotation from each reply, and release 0.6.0 decodes the entry, w
 | **Double the rotation when needed** | 88 (seed 1: 89) | Chosen. The change comes in round 121, and 40 of the last 40 rounds commit (seed 1: 38; before: 10) |
 
 After the outage, the fleet commits each of the last 90 of 420 rounds, instead of 15 of them.
+On a live cluster with release 0.6.0's `fleetgrad fleet`, the learner made the change, and rounds 200 to 269 all committed (one run, with no live control).
+The first hour of `year.toml` and of `homes.toml` is unchanged on seed 0: no round lacks rows, so the new rule is never evaluated.
 
 **Test.** `tests/simulation/test_released_agents.py` and `tests/coordinator/test_rotation.py`.
 
