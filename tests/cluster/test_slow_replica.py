@@ -108,6 +108,25 @@ def test_member_that_follows_the_log_is_restarted_only_if_it_applies_no_write(
     assert (verifier.state is DatabaseState.VERIFIED) != expects_restart
 
 
+@pytest.mark.parametrize(
+    ("last_growth_time", "expected_restart_time"),
+    [
+        pytest.param(200, 76, id="it stores the backlog, and still does not serve"),
+        pytest.param(30, 46, id="the transfer stalls"),
+    ],
+)
+def test_member_is_not_restarted_while_it_receives_its_backlog(
+    clock, last_growth_time, expected_restart_time
+):
+    stall_watchdog = watchdog.Watchdog()
+    for clock.now in range(200):
+        position = SimpleNamespace(commit_index=min(clock.now, last_growth_time))
+        report = ReplicaReport("a", None, position, etcd_role=EtcdRole.DISCONNECTED)
+        if stall_watchdog.detect_stall(report, peers_can_serve=True, catch_up_index=60):
+            break
+    assert clock.now == expected_restart_time
+
+
 def test_long_verification_between_two_polls_is_no_partition(clock):
     connection_watchdog = watchdog.ConnectionWatchdog(2, timeout_seconds=3)
     for clock.now in (1, 9, 10, 11, 12, 13, 14):

@@ -382,7 +382,7 @@ class EtcdMember:
             self._mark_stopped()
 
     async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
-        if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers)):
+        if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers), self._catch_up_index):
             logger.warning("stopping etcd: it has not joined the others' service in time")
             self._watchdog.record_stall(self.report, await self._probe_peer_port())
             await self._stop_process()

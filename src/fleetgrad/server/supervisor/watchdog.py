@@ -180,8 +180,11 @@ class Watchdog:
         if self._stall_start:
             self._stall_start = self._stall_start[0] + seconds, self._stall_start[1]
 
-    def detect_stall(self, own: ReplicaReport, peers_can_serve: bool) -> bool:
-        """Return whether the member has stayed out of service for too long while the others are in it."""
+    def detect_stall(self, own: ReplicaReport, peers_can_serve: bool, catch_up_index: int = 0) -> bool:
+        """Return whether the member has stayed out of service for too long while the others are in it.
+
+        Progress towards `catch_up_index` restarts the timeout: etcd serves only after its whole backlog.
+        """
         if own.is_verified_voter:
             self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
         is_stalled = own.etcd_role is EtcdRole.DISCONNECTED or (
@@ -190,7 +193,9 @@ class Watchdog:
         if not (is_stalled and peers_can_serve):
             self._stall_start = None
             return False
-        self._stall_start = self._stall_start or (time.monotonic(), _get_commit_index(own))
+        commit_index = _get_commit_index(own)
+        if self._stall_start is None or self._stall_start[1] < min(commit_index, catch_up_index):
+            self._stall_start = time.monotonic(), commit_index
         return time.monotonic() - self._stall_start[0] > self._stall_timeout_seconds
 
     def record_stall(self, own: ReplicaReport, is_responsive: bool) -> None:
