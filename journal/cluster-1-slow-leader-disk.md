@@ -25,3 +25,6 @@ costs three election timeouts, and could elect another slow disk. The successor 
 
 **Cost.** The leader's supervisor requests etcd's metrics every 2 s. Requests are refused until the transfer. Peers of release 0.6.0 report no response times, so they are never successors.
 If every majority has a disk as slow as in the last row, requests and commands are still refused. That is 16 times the limit of 50 ms, at which `cluster status` and an alert name the disk.
+
+**Under CPU starvation.** With this fix and that of quorum-5, `experiments/starved_cluster.py` committed 14 and 15 of 20 rounds beside 12 busy loops, and 8 and 6 beside 24, on etcd 3.5 and a loaded machine.
+No supervisor transferred the leadership or restarted a process.
