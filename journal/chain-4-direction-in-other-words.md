@@ -5,7 +5,7 @@ The true `energy_kwh` was +2.5, and the report gave -2.5 as reliable, in 7 of 7 
 
 **Cause.** An unread column with a descriptive name was accepted unless a value had a known word. The fix of [manual-3](manual-3-ignored-file-statements.md) had only added two words.
 
-**Fix.** `find_channel_columns` needs no list of words: it refuses an unread column that has 2 to 8 values within one meter. Notes, events and tariff periods are exempt, unless a value contains `export` or `generation`.
+**Fix.** `find_channel_columns` needs no list of words: it refuses an unread column that has 2 to 8 values within one meter. Notes, events and tariff periods are exempt, unless a value has the word `export` or `generation`.
 
 **Test.** tests/reports/test_channel_columns.py. Its 12 refusals fail without the fix.
 

@@ -11,6 +11,7 @@ The first form also filled intervals that most meters lack, which made `test_omi
 **Test.** tests/reports/test_omitted_zeros.py. Its three cases fail without the fix.
 
 **Cost.** A file with such gaps is evaluated twice. In the tests' pilot (10 seeds), intervals are 8% wider if 0.2% of the readings are missing at random, and 54% wider at 2%.
+In a model tester's pilot with less noise, the interval was 2.9 times as wide at 2%.
 
 **Rejected.** Filling only the gaps that at least 4 meters of one arm share, at least 3 times, left the intervals of 200 meters with 2% random gaps unchanged.
 But 2 of the 12 files were still wrong, and it found 5 shed meters in only 57 of 100 generated files.

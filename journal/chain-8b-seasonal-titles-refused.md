@@ -4,6 +4,6 @@ Found by a model tester. The fix of [manual-3](manual-3-ignored-file-statements.
 
 **Cause.** `find_seasonal_pairs` knew only adjacent abbreviations.
 
-**Fix.** The other season's name is accepted on any line that has the current name and no time of day.
+**Fix.** `in winter` or `in summer` may stand between the two. Accepting both names anywhere on a line caused [count-2](count-2-standard-time-read-as-daylight.md), so the second title is still refused, with the advice to set `time_zone`.
 
 **Test.** `test_pair_of_seasonal_abbreviations_is_accepted` in tests/reports/test_meter_statements.py

@@ -4,6 +4,13 @@ import pytest
 
 from fleetgrad.config.tables import read_table
 from fleetgrad.config.units import PRICE_UNITS, read_unit_factors
+from fleetgrad.errors import InputError
+
+
+def read_price_factor(directory, title, price_unit=""):
+    (directory / "tariff.csv").write_text(f"{title}\nstart,price\n00:00,12\n")
+    table = read_table(directory / "tariff.csv", ["start", "price"], "start, price")
+    return read_unit_factors(table, "price", [], PRICE_UNITS, ("price_unit", price_unit), False)[0]
 
 
 @pytest.mark.parametrize(
@@ -18,12 +25,21 @@ from fleetgrad.config.units import PRICE_UNITS, read_unit_factors
         ("mills/kWh", 0.001),
         ("dollars per megawatt-hour", 0.001),
         ("$/MWhr", 0.001),
+        ("Prices 2026 cents/kWh", 0.01),
+        ("Standing charge (pence per day): 45", 1.0),
+        ("Prices in cents/kWh\nRenewable credit: 2 $/MWh", 0.01),
         ("Tariff of Pence Road", 1.0),
         ("Rates in central stations", 1.0),
     ],
 )
 def test_price_unit_in_a_title_is_applied(tmp_path, title, expected_factor):
-    (tmp_path / "tariff.csv").write_text(f"{title}\nstart,price\n00:00,12\n")
-    table = read_table(tmp_path / "tariff.csv", ["start", "price"], "start, price")
-    factors = read_unit_factors(table, "price", [], PRICE_UNITS, ("price_unit", ""), False)
-    assert factors[0] == pytest.approx(expected_factor)
+    assert read_price_factor(tmp_path, title) == pytest.approx(expected_factor)
+
+
+@pytest.mark.parametrize(
+    "title", ["Daily supply charge (cents): 98", "Credit: 2 dollars per megawatt-hour", "Levy 5c/MWh"]
+)
+def test_unit_of_another_amount_is_not_applied(tmp_path, title):
+    with pytest.raises(InputError, match="another amount"):
+        read_price_factor(tmp_path, title)
+    assert read_price_factor(tmp_path, title, "$/kWh") == 1

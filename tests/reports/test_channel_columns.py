@@ -39,6 +39,7 @@ def test_column_that_varies_within_a_meter_is_refused(
     ("header", "get_value"),
     [
         ("Customer name", lambda meter, hour: f"Customer {meter}"),
+        ("File name", lambda meter, hour: "ami_export.csv"),
         ("Reading ID", lambda meter, hour: f"{meter}{hour}"),
         ("Notes", lambda meter, hour: "estimated" if hour == 3 else ""),
         ("TOU period", lambda meter, hour: "peak" if hour > 16 else "off-peak"),

@@ -365,14 +365,19 @@ def test_joined_table_with_another_delimiter_is_refused(read_text, title, first,
         read_text(title + "\n".join(tables))
 
 
-@pytest.mark.parametrize(
-    ("rows", "expected_kwh"),
-    [
-        (["10,1,import", "11,2,export", "12,0,export", "13,3,import"], [1, -2, 0, 3]),
-        (["10,1,import", "10,0,export", "11,2,export", "12,0,export", "13,3,import"], [1, -2, np.nan, 3]),
-    ],
-)
-def test_export_row_without_an_import_row_is_a_reading(tmp_path, rows, expected_kwh):
+def read_direction_rows(directory, rows):
     lines = [f"a,2026-07-14 {row[:2]}:00{row[2:]} kWh" for row in rows]
-    (path := tmp_path / "meters.csv").write_text("\n".join(["meter,start,usage,unit", *lines]))
-    np.testing.assert_array_equal(read_meter_file(path, "UTC", MeterFormat()).energy_kwh, [expected_kwh])
+    (path := directory / "meters.csv").write_text("\n".join(["meter,start,usage,unit", *lines]))
+    return read_meter_file(path, "UTC", MeterFormat())
+
+
+def test_export_row_without_an_import_row_is_a_reading(tmp_path):
+    readings = read_direction_rows(tmp_path, ["10,1,import", "11,2,export", "12,0,export", "13,3,import"])
+    np.testing.assert_array_equal(readings.energy_kwh, [[1, -2, 0, 3]])
+
+
+def test_missing_import_row_of_a_meter_with_two_channels_is_ambiguous(tmp_path):
+    rows = ["10,1,import", "10,0,export", "11,2,export", "12,3,import", "13,2,export"]
+    readings = read_direction_rows(tmp_path, rows)
+    np.testing.assert_array_equal(readings.energy_kwh, [[1, np.nan, 3, np.nan]])
+    np.testing.assert_array_equal(readings.include_ambiguous_readings().energy_kwh, [[1, -2, 3, -2]])

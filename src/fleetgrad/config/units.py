@@ -23,7 +23,10 @@ PRICE_UNITS: Units = (
     | {"mills": ("currency", 0.001)}
     | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
 )
-_SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
+_SUBUNIT = (
+    rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
+    r"(?! ?(?:/|per|a) ?(?:day|month|year))"
+)
 _TITLE_UNIT_PATTERN = re.compile(
     r"\S{1,10} ?(?:/|per) ?[km]?wh\b"
     rf"|(?:\b(?:in|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
@@ -43,9 +46,18 @@ def _abbreviate_energy_units(text: str) -> str:
     )
 
 
-def find_title_units(title: str) -> list[str]:
-    """Return the phrases of `title` that state a unit of price or energy."""
-    return _TITLE_UNIT_PATTERN.findall(_abbreviate_energy_units(title))
+def find_title_units(title: str) -> dict[str, bool]:
+    """Return the phrases of `title` that state a unit, and whether each belongs to an amount in the title."""
+    text, phrases = _abbreviate_energy_units(title), dict[str, bool]()
+    for match in _TITLE_UNIT_PATTERN.finditer(text):
+        has_amount = (
+            re.search(r"(?<![\d/-])(?!(19|20)\d\d\b)\d+ ?\Z", text[: match.start()])
+            or re.search(r"\d", match[0])
+            or re.match(r"[)\]]?\"? ?[:=,;\t][ \",;$£€]*\d", text[match.end() :])
+        )
+        phrase = re.sub(r"\d", " ", match[0])
+        phrases[phrase] = phrases.get(phrase, True) and bool(has_amount)
+    return phrases
 
 
 def _split_words(text: str) -> list[str]:
@@ -68,6 +80,15 @@ def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -
     return math.prod(factors.values())
 
 
+def _select_implied_words(amount_words: list[str], stated_words: list[str], units: Units) -> list[str]:
+    """The unit of an amount in a title, such as a standing charge, need not be that of the rows."""
+    dimensions = {units[word][0] for word in stated_words if word in units}
+    words = [word for word in amount_words if word in units and units[word][0] not in dimensions]
+    if any(units[word][1] != 1 for word in words):
+        raise ValueError(f"the title states {' '.join(words)} for another amount; state the rows' unit")
+    return words
+
+
 def read_unit_factors(
     table: Table,
     column: str,
@@ -78,13 +99,16 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    stated = " ".join([header, *find_title_units(table.title)])
+    phrases = find_title_units(table.title)
+    stated = " ".join([header, *(phrase for phrase, has_amount in phrases.items() if not has_amount)])
+    amount_words = _split_words(" ".join(phrase for phrase, has_amount in phrases.items() if has_amount))
     common_words = _split_words(setting[1]) + [word for word in _split_words(stated) if word in units]
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)
     for texts in factors:
         try:
             words = common_words + _split_words(" ".join(texts))
+            words += _select_implied_words(amount_words, words, units)
             factors[texts] = _combine_factors(words, units, is_energy_required or "" in texts)
         except ValueError as error:
             problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"

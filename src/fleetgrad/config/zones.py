@@ -13,7 +13,7 @@ EXPLICIT_ZONE = (
     r"|(?:Africa|America|Asia|Atlantic|Australia|Canada|Etc|Europe|Indian|Pacific|US)/[\w/+-]+))\b"
 )
 """A zone in any context, unlike CT or West. Polars evaluates it too, and has no lookaround."""
-_BARE_OFFSET = r"(?i)(?<![\w:/])(?<!\d )(?<!utc )(?<!gmt )([+\u2212\u2013-]\d\d:?\d\d)\b(?![:/.-]\d)"
+_BARE_OFFSET = r"(?i)(?<![\w:/])(?<!\d )(?<!utc )(?<!gmt )([+\u2212\u2013-]\d\d:?\d\d)\b(?![:/.-]-?\+?\d)"
 _ZONE_SETTING = r"(?i)\b(?:time.?zone|tz|time offset)\"?\s*[:=,;\t][\s\",;]*([^\",;\t]*\w)"
 
 
@@ -67,13 +67,8 @@ def is_in_zone(time: datetime, zone: str) -> bool:
 
 
 def find_seasonal_pairs(text: str, time: datetime) -> set[str]:
-    """Return the names of the zone of `time` that share a line with its current name, as in EST/EDT.
-
-    A line with a time of day, such as that of the export, states the zone of only that time.
-    """
-    seasons, names = [time.replace(month=month, day=1) for month in (1, 7)], set[str]()
-    for line in text.splitlines():
-        zones = {zone for zone in find_header_zones(line) if not re.match(rf"(?i)utc|{_OFFSET}", zone)}
-        if not re.search(r"\d:\d\d", line) and any(is_in_zone(time, zone) for zone in zones):
-            names |= {zone.upper() for zone in zones if any(is_in_zone(season, zone) for season in seasons)}
-    return names
+    """Return both abbreviations of the zone of `time` if `text` has them as a pair, such as EST/EDT."""
+    first, second = (str(time.replace(month=month, day=1).tzname()) for month in (1, 7))
+    pairs = (map(re.escape, pair) for pair in ((first, second), (second, first)))
+    pattern = "|".join("(?: in winter| in summer)? ?(?:[/&-]|or|and) ?".join(pair) for pair in pairs)
+    return {first, second} if re.search(rf"(?i)\b(?:{pattern})\b", text) else set()

@@ -15,7 +15,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from fleetgrad.arrays import BoolArray, FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.columns import SIGNIFICANT_VALUE, TIME_PATTERNS, find_value, refuse_unnamed_columns
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
 from fleetgrad.config.tables import MAX_HEADER_LINE, SPACES, Table, find_header, normalize_name, open_text
@@ -278,17 +278,22 @@ def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
     return np.where(is_exact, intervals.starts, np.nan), duration
 
 
-def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> None:
-    """Add the negative `export_kwh` to the imports in `net_kwh`. Both are meters by intervals.
+def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> dict[int, tuple[IntArray, FloatArray]]:
+    """Add the negative `export_kwh` to the imports in `net_kwh`, and return the ambiguous readings.
 
-    A meter may have only the row of each interval's direction. If it has intervals with both rows,
-    an export of 0 does not show that it imported nothing.
+    A meter may have only the row of each interval's direction. If it also has intervals with both rows,
+    an absent import is either missing or an omitted zero.
     """
     has_import, has_export = ~np.isnan(net_kwh), ~np.isnan(export_kwh)
     has_both_rows = (has_import & has_export).any(axis=1, keepdims=True)
-    is_export_only = has_export & ~has_import & ((export_kwh != 0) | ~has_both_rows)
-    net_kwh[is_export_only & has_import.any(axis=1, keepdims=True)] = 0
+    is_export_only = has_export & ~has_import & has_import.any(axis=1, keepdims=True)
+    net_kwh[is_export_only & ~has_both_rows] = 0
     np.add(net_kwh, export_kwh, net_kwh, where=has_export)
+    is_ambiguous = is_export_only & has_both_rows & (export_kwh < 0) & np.isfinite(export_kwh)
+    return {
+        index: (np.flatnonzero(is_ambiguous[index]), export_kwh[index, is_ambiguous[index]])
+        for index in np.flatnonzero(is_ambiguous.any(axis=1)).tolist()
+    }
 
 
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
@@ -317,11 +322,12 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
             problem = "another row has a different reading for this meter and interval; keep one channel"
             raise file.create_row_error(row, f"{problem} with `select` in the --format file")
     net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
-    for export_kwh in exports:
-        _add_exports(net_kwh, export_kwh)
+    ambiguous_readings = _add_exports(net_kwh, exports[0]) if exports else {}
     error_codes: dict[int, FloatArray] = {}
     if file.error_code_kwh is not None:
         counts = (is_code := np.isinf(net_kwh)).sum(axis=1)
         error_codes = {i: np.full(counts[i], file.error_code_kwh) for i in np.flatnonzero(counts).tolist()}
         net_kwh[is_code] = np.nan
-    return screen_readings(MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh, error_codes))
+    return screen_readings(
+        MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh, error_codes, ambiguous_readings)
+    )

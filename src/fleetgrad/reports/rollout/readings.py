@@ -192,7 +192,7 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
     docs/savings.md lists the rules. None depends on a meter's arm.
     """
     energies, implausible_kwh = readings.energy_kwh, dict(readings.implausible_kwh)
-    ambiguous_readings = {}
+    ambiguous_readings = dict(readings.ambiguous_readings)
     maxima, minima = np.fmax.reduce(energies, axis=1), np.fmin.reduce(energies, axis=1)
     _refuse_registers(readings, maxima)
     has_isolated_readings = _find_meters_with_isolated_readings(readings, is_present := ~np.isnan(energies))
@@ -221,9 +221,11 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
         follows_zero = np.append(False, remaining[:-1] == 0) | np.isin(indexes - 1, gap_indexes)
         is_ambiguous = is_dropout & ((remaining == 0) | follows_zero)
         if is_ambiguous.any() or len(gap_indexes):
+            known_indexes, known_kwh = ambiguous_readings.get(meter_index, (indexes[:0], remaining[:0]))
+            gap_indexes = np.setdiff1d(gap_indexes, known_indexes)
             ambiguous_readings[meter_index] = (
-                np.append(indexes[is_ambiguous], gap_indexes),
-                np.append(remaining[is_ambiguous], np.zeros(len(gap_indexes))),
+                np.concatenate([known_indexes, indexes[is_ambiguous], gap_indexes]),
+                np.concatenate([known_kwh, remaining[is_ambiguous], np.zeros(len(gap_indexes))]),
             )
         if is_implausible.any():
             implausible_kwh[meter_index] = np.append(
