@@ -14,4 +14,5 @@ Found by reading, as a limit of the fix of admin-10. Firmware before 0.6.0 acts 
 **Still open.** A revoked device is omitted after 96 hours, as is firmware without a lease whose report a crash lost (repeat-6).
 Counting those for ever was tried: decommissioned devices never fetch, so the count could never again confirm a stop. No rule can tell them apart from an existing backup, which is
 the same in both cases. Releases in new backups would still miss devices whose first fetch follows the backup.
-The expected failure is `test_revoked_firmware_without_a_lease_is_unstopped_long_after_a_restore` in tests/known_issues/test_operator.py.
+The expected failure for both cases is `test_firmware_without_a_lease_is_unstopped_long_after_its_report_is_lost` in tests/known_issues/test_operator.py.
+It has one device on 0.4.0 and one on 0.6.0, and expects only the first. The same fleet passes in tests/server/test_missing_reports.py if no report is lost.

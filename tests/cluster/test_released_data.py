@@ -142,10 +142,8 @@ def test_cluster_answers_as_before_trains_and_extends_its_backup(tmp_path, expec
         assert msgspec.to_builtins(admin.list_outcomes("device-0", 100)) == expected["outcomes"]
         devices = msgspec.to_builtins(list(admin.iterate_devices({})))
         # These releases kept no reports, so a device may be acting on the version that was rolled back.
-        assert devices[0]["is_permitted"]
-        assert all(
-            device.pop("is_permitted", False) == device.pop("lacks_rollback", False) for device in devices
-        )
+        flags = {(device.pop("is_permitted", None), device.pop("lacks_rollback", None)) for device in devices}
+        assert flags == {(True, True)}
         assert devices == expected["devices"]
         assert msgspec.to_builtins(admin.list_admin_entries(100)) == expected["audit"]
         wait_until(lambda: admin.get_status().job_index)

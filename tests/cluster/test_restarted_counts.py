@@ -36,3 +36,18 @@ def test_uncollected_permissions_are_counted(tmp_path, fault, expected_count):
             assert not device.wait_for_reply(admin.replicas[0], **REQUEST).may_act
         summary = run_command(tmp_path, "rollout", "show")
         assert summary["unstopped_count"] == summary["rolled_back_count"] == 0
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_devices_that_release_0_6_0_may_have_permitted_between_two_runs_are_counted(tmp_path):
+    with LocalCluster(tmp_path, JOB) as cluster:
+        admin, name = AdminClient(tmp_path), cluster.names[2]
+        enrol_wire_device(admin, "device")
+        admin.set_rollout(1)
+        cluster.stop_replicas(name)
+        # A short run of that release changes this file, and leaves those with reports as they are.
+        (cluster.configs[name].data_path / "disk-probe").write_bytes(bytes(4096))
+        cluster.start_replica(name)
+        cluster.wait_until_ready()
+        assert run_command(tmp_path, "rollout", "set", 0)["unstopped_count"] == 1

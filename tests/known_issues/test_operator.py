@@ -1,14 +1,27 @@
 import pytest
 
-from fleetgrad.coordinator.entries import Revocation
-from fleetgrad.protocol.messages import LEASE_SECONDS
-from tests.server.test_monitoring_counts import restore_fleet
+from fleetgrad.protocol.messages import DeviceActivity, DeviceReport, Fetch
+from tests.server.test_missing_reports import Replica, count_mixed_firmware_after_a_lease
+from tests.server.test_monitoring_counts import commit_rollback
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="admin-11: a backup lacks the devices' releases"
-)
-def test_revoked_firmware_without_a_lease_is_unstopped_long_after_a_restore(tmp_path):
-    fleet = restore_fleet(tmp_path, LEASE_SECONDS + 1)
-    fleet.coordinator.commit(Revocation([1, 2]))
-    assert fleet.summarize_devices().unstopped_count == 2
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admin-11: only a report has the release")
+@pytest.mark.parametrize(("fault", "is_revoked"), [("restore", True), ("crash", False)])
+def test_firmware_without_a_lease_is_unstopped_long_after_its_report_is_lost(
+    tmp_path, monkeypatch, fault, is_revoked
+):
+    assert count_mixed_firmware_after_a_lease(Replica(tmp_path, monkeypatch), fault, is_revoked) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="count-7: a sent reply counts as delivered")
+def test_device_that_lost_the_reply_with_a_rollback_lacks_it(tmp_path, monkeypatch):
+    replica = Replica(tmp_path, monkeypatch)
+    coordinator, report = replica.coordinator, DeviceReport(DeviceActivity.LATEST_VERSION, (0, 6, 0))
+    replica.set_rollout(1.0)
+    coordinator.commit_versions(1)
+    fields = {"fetch": Fetch(0), "report": report, "highest_version_seen": coordinator.state.version}
+    coordinator.clients[0].request(**fields)
+    commit_rollback(coordinator)
+    for _ in range(2):  # the unchanged `highest_version_seen` shows that no reply arrived
+        coordinator.clients[0].request(**fields)
+    assert replica.count_devices() == (0, 1)

@@ -18,6 +18,7 @@ from fleetgrad.server.admin.monitoring import device_reports, lease_bounds
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.admin.monitoring.lease_bounds import PermissionHistory
 from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
+from fleetgrad.server.gateway import worker_reports
 from fleetgrad.server.gateway.peer_api import REPORT_RECORD, convert_records, list_reports
 from fleetgrad.server.gateway.worker_reports import WorkerReports
 from tests.coordinator.harness import SERVER_PRIVATE_KEY, Client, Coordinator
@@ -35,6 +36,11 @@ class Replica:
         )
         for module in (device_reports, lease_bounds):
             monkeypatch.setattr(module, "time", clock)
+        self.worker_offset_seconds = 0
+        worker_clock = SimpleNamespace(
+            time=lambda: self.coordinator.now + self.worker_offset_seconds, monotonic=clock.monotonic
+        )
+        monkeypatch.setattr(worker_reports, "time", worker_clock)
         self.set_rollout(0.0)
         self.coordinator.clients = [Client(self.coordinator, f"device-{i}") for i in range(agent_count)]
         self.coordinator.commit(Enrolment([client.device for client in self.coordinator.clients]))
@@ -61,7 +67,10 @@ class Replica:
     async def fetch_batch(self, url):
         query = dict(parse_qsl(urlsplit(url).query, keep_blank_values=True))
         arguments = self.coordinator.state.head_index, float(query["max_age_seconds"]), query["instance_id"]
-        return None if self.is_silent else self.worker.create_batch(*arguments)
+        if self.is_silent:
+            return None
+        self.worker.record_clock(float(query["unix_time"]))
+        return self.worker.create_batch(*arguments)
 
     def set_rollout(self, fraction, *label_shares):
         self.coordinator.commit(Rollout(bytes(16), fraction, label_shares))
@@ -126,6 +135,52 @@ def test_shutdowns_lose_no_report_and_add_no_device(replica):
     replica.start_collector()
     replica.set_rollout(0.0)
     assert replica.count_devices() == (2, 0)
+
+
+@pytest.mark.parametrize("step_hours", [2, 95, 100])
+@pytest.mark.parametrize("is_correction", [True, False])
+def test_clock_step_across_a_shutdown_does_not_shorten_a_lease(replica, step_hours, is_correction):
+    replica.worker_offset_seconds = -3600 * step_hours * is_correction
+    replica.start_worker()
+    replica.count_devices()
+    replica.set_rollout(1.0)
+    replica.fetch_policy(0)
+    replica.worker.save_reports()
+    replica.worker_offset_seconds += 3600 * step_hours
+    replica.coordinator.now += 600
+    replica.start_worker()
+    commit_rollback(replica.coordinator)
+    replica.set_rollout(0.0)
+    assert replica.count_devices() == (1, 1)
+    replica.coordinator.now += LEASE_SECONDS - 660
+    assert replica.count_devices() == (1, 1)
+    replica.coordinator.now += 120
+    assert replica.count_devices() == (0, 0)
+
+
+def count_mixed_firmware_after_a_lease(replica, fault=None, is_revoked=False):
+    """Device 0 runs 0.4.0, which has no lease and sends no report. Device 1 runs 0.6.0."""
+    coordinator = replica.coordinator
+    replica.set_rollout(1.0)
+    coordinator.clients[0].request(fetch=Fetch(0))
+    replica.fetch_policy(1)
+    if fault == "restore":
+        replica.count_devices()
+        commit_rollback(coordinator, is_restore=True)
+        replica.start_collector()
+    if fault:
+        replica.start_worker()
+    replica.set_rollout(0.0)
+    if is_revoked:
+        coordinator.commit(Revocation([1, 2, 3]))
+    replica.count_devices()
+    coordinator.now += LEASE_SECONDS + 60
+    return replica.count_devices()[0]
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_only_firmware_without_a_lease_is_unstopped_after_a_lease(replica, is_revoked):
+    assert count_mixed_firmware_after_a_lease(replica, is_revoked=is_revoked) == 1
 
 
 @pytest.mark.parametrize("fault", ["crash", "silence", "old_disk", "empty_disk", "truncated_file"])

@@ -224,6 +224,7 @@ class GatewayService:
         if (instance_id := request.query.get("instance_id")) is None:
             records = self.reports.list_records(max_age_seconds)
             return create_document_response(convert_records(records, REPORT_RECORD).tobytes())
+        self.reports.record_clock(float(request.query["unix_time"]))
         head_index = self._follower.state.head_index
         return create_document_response(self.reports.create_batch(head_index, max_age_seconds, instance_id))
 

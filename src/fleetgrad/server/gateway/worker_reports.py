@@ -43,8 +43,11 @@ class WorkerReports:
         self._instances: list[WorkerInstance] = []
         self._is_serving = False
         self._inherited_records: Records = np.empty(0, INDEXED_REPORT_RECORD)
-        self._save_time = time.monotonic()
-        """The monotonic time to which the ages of `_inherited_records` refer."""
+        self._start_time = time.monotonic()
+        self._saved_unix_time = 0.0
+        """The time to which the ages of `_inherited_records` refer."""
+        self._min_clock_offset = self._max_clock_offset = time.time() - self._start_time
+        """Unix time minus monotonic time, over this process's clock and the collectors' clocks."""
         with contextlib.suppress(OSError, zlib.error, msgspec.DecodeError):
             self._inherit_reports()
 
@@ -57,7 +60,13 @@ class WorkerReports:
         if saved.batch.cluster_id == self._cluster_id:
             self._instances = saved.batch.instances[1 - _MAX_INSTANCE_COUNT :]
             self._inherited_records = np.frombuffer(saved.batch.records, INDEXED_REPORT_RECORD)
-            self._save_time -= max(time.time() - saved.unix_time, 0.0)
+            self._saved_unix_time = saved.unix_time
+
+    def record_clock(self, unix_time: float) -> None:
+        """Any clock may be wrong, so a downtime is the shortest that the recorded clocks allow."""
+        offset = unix_time - time.monotonic()
+        self._min_clock_offset = min(self._min_clock_offset, offset)
+        self._max_clock_offset = max(self._max_clock_offset, offset)
 
     def record_confirmation(self, head_index: int) -> None:
         """Call it with each head that a majority confirmed, before any request is served."""
@@ -68,7 +77,8 @@ class WorkerReports:
     def list_records(self, max_age_seconds: float) -> Records:
         """Return the newest record of each device."""
         inherited_records = self._inherited_records.copy()
-        inherited_records["age_seconds"] += time.monotonic() - self._save_time
+        downtime_seconds = max(self._start_time + self._min_clock_offset - self._saved_unix_time, 0.0)
+        inherited_records["age_seconds"] += downtime_seconds + time.monotonic() - self._start_time
         inherited_records = inherited_records[inherited_records["age_seconds"] < max_age_seconds]
         records = np.concatenate([inherited_records, self._list_records(max_age_seconds)])
         records = records[np.argsort(records["age_seconds"])]
@@ -82,10 +92,10 @@ class WorkerReports:
 
     def save_reports(self) -> None:
         """Call it after the last reply. zlib's checksum reveals an incomplete file."""
+        self.record_clock(time.time())
         batch = ReportBatch(self._cluster_id, self.list_records(math.inf).tobytes(), 0, self._instances)
+        saved = _SavedReports(batch, time.monotonic() + self._max_clock_offset)
         try:
-            self._path.write_bytes(
-                zlib.compress(msgspec.msgpack.encode(_SavedReports(batch, time.time())), 1)
-            )
+            self._path.write_bytes(zlib.compress(msgspec.msgpack.encode(saved), 1))
         except OSError as error:
             logger.warning("cannot save the devices' reports: %s", error)

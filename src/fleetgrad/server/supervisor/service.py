@@ -86,6 +86,10 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
             await member.compare_disk_with_peers()
         processes = [etcd_process, *services.processes]
         disk_probe = DiskProbe(config.data_path)
+        if not disk_probe.has_current_page():
+            # Release 0.6.0 leaves these files in place, and they would conceal the fetches that it served.
+            for worker_index in range(len(config.address.gateway_ports)):
+                config.get_worker_reports_path(worker_index).unlink(missing_ok=True)
 
         async def handle_report(_: web.Request) -> web.Response:
             process_reports = {process.name: process.get_report() for process in processes}
