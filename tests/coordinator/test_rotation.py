@@ -75,3 +75,10 @@ def test_operator_pause_keeps_the_rotation():
     coordinator.commit(OperatorPause("maintenance"))
     run_windows(coordinator, 4, ACTIVE_AGENTS[:300], ACTIVE_AGENTS[300:])
     assert coordinator.state.config.rotation_versions == 30
+
+
+def test_default_rotation_that_an_operator_assigned_is_kept():
+    coordinator = create_steady_coordinator()
+    coordinator.commit(Reconfiguration(coordinator.state.config, ("rotation_versions",)))
+    assert run_windows(coordinator, 4, ACTIVE_AGENTS[:300], ACTIVE_AGENTS[300:]) < WINDOW_ROUNDS
+    assert coordinator.state.config.rotation_versions == 30

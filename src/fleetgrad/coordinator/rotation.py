@@ -35,8 +35,17 @@ def create_rotation_change(committed: CommittedState) -> Reconfiguration | None:
     stale_fraction = _compute_stale_fraction(committed, state.windows[0])
     if stale_fraction <= config.max_adversary_fraction + _MIN_HONEST_STALE_FRACTION:
         return None
+    if _has_assigned_rotation(committed):
+        return None
     changed = replace(config, rotation_versions=2 * config.rotation_versions)
     return Reconfiguration(changed, ("rotation_versions",), _CHANGE_REASON)
+
+
+def _has_assigned_rotation(committed: CommittedState) -> bool:
+    return any(
+        isinstance(entry.body, Reconfiguration) and "rotation_versions" in entry.body.assigned_names
+        for entry in committed.iterate_admin_entries()
+    )
 
 
 @lru_cache(maxsize=1)
