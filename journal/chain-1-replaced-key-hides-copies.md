@@ -5,7 +5,7 @@ exited with 0 and undid the revocation.
 
 **Cause.** The user's copies are stored by server key, and the backup does not know the new key.
 
-**Fix.** A restore's own receipt is stored under the old key and names the new one. With `--replace-server-key`, a restore applies the receipts of those keys.
+**Fix.** A restore's own receipt is stored under the old key and names the new one. With `--replace-server-key`, a restore applies the passed receipts of those keys, and names the other copies.
 Without it, the replaced key would return, so the restore fails and names the changes.
 
 **Test.** tests/server/test_restored_epochs.py::test_changes_under_a_replaced_server_key_survive_the_loss_of_their_directory, and the tester's script.

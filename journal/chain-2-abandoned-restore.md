@@ -13,6 +13,5 @@ it read, so that a replica's clock that was ahead does not count as such evidenc
 
 **Cost.** After a failback, each restore fails until the changes are repeated or their copies deleted.
 
-**Open.** If the original never runs or returns again, a deleted test cluster at its path leaves the same files as a lost production cluster, whose changes must apply
-([repeat-5](repeat-5-renamed-restored-cluster.md)). Only `--allow-running-original` tells them apart. See tests/known_issues/test_unrecorded_restore_evidence.py.
-By reading: if a restore skips such a revocation at another path and its result is then moved to the test's path, the restore of its backups applies the revocation.
+**Open.** Since [epoch-4](epoch-4-abandoned-restore-clock-ahead.md), a deleted test cluster's changes are named. One that is still at the original's path looks like a production cluster
+that was restored there, whose changes must apply. Only `--allow-running-original` tells them apart. See tests/known_issues/test_unrecorded_restore_evidence.py.

@@ -5,10 +5,10 @@ one that took the backup, and a revocation in a cluster that had been restored t
 
 **Cause.** Copies from other paths were read only if the backup named its directory and that directory was missing.
 
-**Fix.** Every restore reads all of the user's copies. It applies the later receipts of the backup's own cluster. A restored cluster may have been a test,
-so its changes are named instead ([repeat-5](repeat-5-renamed-restored-cluster.md)).
+**Fix.** Every restore reads all of the user's copies. It names the changes of the later ones that were not passed.
+Applying those of the backup's own cluster caused [epoch-2](epoch-2-clone-receipts-applied.md).
 
-**Test.** tests/server/test_chained_restores.py::test_restore_applies_the_copies_from_another_directory_of_the_same_cluster, and the tester's script.
+**Test.** tests/server/test_chained_restores.py::test_restore_names_the_copies_from_another_directory_of_the_same_cluster, and the tester's script.
 The harness's second operator now has another state directory, so that tests of incomplete restores still lack its receipts.
 
 **Cost.** Each restore reads every copy under its server keys.

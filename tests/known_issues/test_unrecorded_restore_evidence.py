@@ -48,11 +48,10 @@ def test_restore_keeps_a_revocation_in_a_renamed_restored_cluster(cluster, has_c
     check_revocation_is_kept_or_named(cluster, backup_directory)
 
 
-@expect_failure("chain-2: the test cluster cannot be told from a lost production cluster")
-def test_restore_ignores_a_deleted_test_cluster_that_took_the_path_of_the_original(cluster):
+@expect_failure("chain-2: the test cluster cannot be told from a production cluster that was restored there")
+def test_restore_ignores_a_test_cluster_that_still_has_the_path_of_the_original(cluster):
     backup_directory = create_backup(cluster)
     move_cluster(cluster)
     restore_in_place(cluster, backup_directory)
     cluster.run_command("agents", "revoke", "a")
-    shutil.rmtree(cluster.root / "cluster")
-    assert restore_in_place(cluster, backup_directory)["reapplied_revocation_count"] == 0
+    assert cluster.restore_backup(backup_directory, operators=[])["reapplied_revocation_count"] == 0

@@ -3,12 +3,14 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 
 import pytest
 
 from fleetgrad.deployment import backup
 from fleetgrad.errors import InputError
+from fleetgrad.server.admin.client.receipts import _hash_path
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.operator_harness import ArchiveCluster
 from tests.server.test_receipts import create_rotation, deny_listing, generate_command
@@ -40,6 +42,12 @@ def restore_in_place(cluster, backup_directory, *options):
     return cluster.restore_backup(
         backup_directory, *options, operators=[], directory=cluster.root / "cluster"
     )
+
+
+def create_copy_options(cluster):
+    """Return the options that pass the copies of the path of operator 0, under every server key."""
+    name = _hash_path(cluster.root / "cluster" / "administrator" / "receipts")
+    return [text for path in cluster.root.glob(f"state/*/*/*/{name}") for text in ("--receipts", path)]
 
 
 def delete_copies(cluster):
@@ -89,7 +97,11 @@ def test_restore_without_receipts_keeps_the_changes_of_a_moved_or_deleted_direct
         os.renames(cluster.root / "cluster", cluster.root / ("renamed" if is_restored else new_path))
     else:
         shutil.rmtree(cluster.root / "cluster")
-    cluster.restore_backup(backup_directory, operators=[])
+    options = create_copy_options(cluster) * is_restored
+    if is_restored:
+        with pytest.raises(InputError, match=re.escape(f"--receipts {options[1]}): the revocation of 'a'")):
+            cluster.restore_backup(backup_directory, operators=[])
+    cluster.restore_backup(backup_directory, *options, operators=[])
     assert cluster.read_state()[0]["a"].is_revoked
 
 
@@ -103,13 +115,16 @@ def test_receipt_that_was_written_after_a_move_fails_the_restore(cluster):
 
 
 @pytest.mark.parametrize("is_survivor", [False, True])
-def test_restore_applies_the_copies_from_another_directory_of_the_same_cluster(cluster, is_survivor):
+def test_restore_names_the_copies_from_another_directory_of_the_same_cluster(cluster, is_survivor):
     backup_directory = cluster.create_backup() if is_survivor else create_backup(cluster)
     cluster.operators.append(cluster.operators[1])
     cluster.run_command("agents", "revoke", "a", operator=2)
     cluster.run_command(*create_rotation("b"), operator=2)
     expected_state = cluster.read_state()
-    cluster.restore_backup(backup_directory, operators=[])
+    with pytest.raises(InputError, match=r"(?=.*the revocation of 'a')(?=.*the key of 'b')") as error:
+        cluster.restore_backup(backup_directory, operators=[])
+    copy_directory = re.search(r"--receipts (\S+)\)", str(error.value))[1]
+    cluster.restore_backup(backup_directory, "--receipts", copy_directory, operators=[])
     assert cluster.read_state() == expected_state
 
 
@@ -201,10 +216,23 @@ def test_skipped_receipt_does_not_fail_the_restore_of_the_next_backup(cluster):
     assert cluster.restore_backup(create_backup(cluster, "next"), operators=[])["skipped_receipts"] == []
 
 
+def run_discarded_cluster(cluster, backup_directory, options, commands):
+    """Restore at the path of operator 0, run `commands` there, and delete the directory."""
+    restore_in_place(cluster, backup_directory, *options)
+    for command in commands:
+        with contextlib.suppress(InputError):
+            cluster.run_command(*command)
+    shutil.rmtree(cluster.root / "cluster")
+
+
+@pytest.mark.parametrize("has_skips", [False, True])
 @pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 20))])
-def test_generated_chain_of_restores_loses_no_change(cluster, seed):
-    """Each restore gets only the previous cluster's directory, or only the user's copies."""
-    rng, backup_directories = random.Random(seed), []
+def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips):
+    """Each restore gets only the previous cluster's directory, or only the user's copies.
+
+    With `has_skips`, discarded clusters use the same path, and only their receipts may be named.
+    """
+    rng, backup_directories, discarded_names = random.Random(seed), [], set()
     for restore_index in range(5):
         backup_step = rng.randrange(5)
         for step in range(5):
@@ -215,12 +243,21 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed):
             if rng.random() < 0.5:
                 cluster.commit_version()
         expected_state, backup_directory = cluster.read_state(), rng.choice(backup_directories)
-        moved_directory, options = move_cluster(cluster, f"moved-{restore_index}"), []
-        if rng.random() < 0.5:
+        moved_directory = move_cluster(cluster, f"moved-{restore_index}")
+        passes_directory = rng.random() < 0.5
+        if passes_directory and not (has_skips and rng.random() < 0.75):
             delete_copies(cluster)
-            options += ["--receipts", moved_directory]
+        options = ["--receipts", moved_directory] if passes_directory else create_copy_options(cluster)
+        options += ["--skip-failed-receipts"] * has_skips
         if rng.random() < 0.25:
             options.append("--replace-server-key")
             backup_directories.clear()
-        restore_in_place(cluster, backup_directory, *options)
+        if has_skips and passes_directory:
+            old_names = {path.name for path in cluster.root.glob("state/**/*.msgpack")}
+            commands = [generate_command(cluster, rng) for _ in range(5)]
+            run_discarded_cluster(cluster, backup_directory, options, commands)
+            discarded_names |= {path.name for path in cluster.root.glob("state/**/*.msgpack")} - old_names
+        report = restore_in_place(cluster, backup_directory, *options)
         assert cluster.read_state() == expected_state
+        for failure in report["skipped_receipts"]:
+            assert "has later receipts" in failure or any(name in failure for name in discarded_names)

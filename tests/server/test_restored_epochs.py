@@ -10,7 +10,13 @@ from fleetgrad.coordinator.entries import Rollout
 from fleetgrad.coordinator.rollout import find_share
 from fleetgrad.errors import InputError
 from tests.server import test_chained_restores
-from tests.server.test_chained_restores import create_backup, delete_copies, move_cluster, restore_in_place
+from tests.server.test_chained_restores import (
+    create_backup,
+    create_copy_options,
+    delete_copies,
+    move_cluster,
+    restore_in_place,
+)
 from tests.server.test_receipts import create_rotation, downgrade_receipts
 
 cluster = test_chained_restores.cluster
@@ -245,6 +251,6 @@ def test_changes_under_a_replaced_server_key_survive_the_loss_of_their_directory
     shutil.rmtree(cluster.root / "cluster")
     with pytest.raises(InputError, match="the revocation of 'a'"):
         restore_in_place(cluster, first_directory)
-    restore_in_place(cluster, first_directory, "--replace-server-key")
+    restore_in_place(cluster, first_directory, "--replace-server-key", *create_copy_options(cluster))
     assert cluster.read_state()[0]["a"].is_revoked
     assert cluster.restore_backup(create_backup(cluster, "last"), operators=[])["skipped_receipts"] == []

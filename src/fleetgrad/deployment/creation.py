@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -59,6 +59,7 @@ def create_cluster(
     server_private_key: bytes | None = None,
     election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
     earlier_public_keys: tuple[bytes, ...] = (),
+    write_extra_files: Callable[[ClusterLayout], None] = lambda staging: None,
 ) -> ClusterLayout:
     """Write a cluster's credentials, configuration and initial archives. On an error, nothing is written.
 
@@ -66,6 +67,7 @@ def create_cluster(
         directory: Must be absent or empty.
         source: The job of a new log, or the path of an archive whose log the cluster continues.
         server_private_key: The key that controllers already know. The default is a new one.
+        write_extra_files: Gets the complete staging directory, before it is renamed to `directory`.
     """
     directory = directory.absolute()
     try:
@@ -99,6 +101,7 @@ def create_cluster(
                 server_key_digest=key_digest,
             )
             _distribute_archive(staging, addresses, archive_path)
+            write_extra_files(staging)
             staging.directory.rename(directory)
         sync_path(directory.parent)
     except (OSError, sqlite3.OperationalError) as error:

@@ -24,6 +24,8 @@ class _Change(NamedTuple):
 
 
 _INITIAL_HISTORY = (_Change(0, 0.0, False),)
+_MIN_PILOT_SECONDS = 3600
+"""A younger share has at most one hourly meter reading, and must not prevent a repeated restore."""
 
 
 def list_exclusions(rollout: Rollout | None) -> list[dict[str, str]]:
@@ -130,6 +132,21 @@ def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> It
             receipts = [receipt for receipt in earlier_receipts if receipt.version in versions]
             yield from _check_restore(archive, entries, entry.index, receipts)
             min_version = versions.stop
+
+
+def find_lost_shares(
+    archive: Archive, receipts: list[Receipt], backup_unix_time: float, unix_time: float
+) -> Iterator[tuple[Receipt, str]]:
+    """Yield each of a restored cluster's `receipts` that ends an exclusion, or that a report could use."""
+    for receipt in receipts:
+        if not (rollout := receipt.rollout) or receipt.unix_time < backup_unix_time:
+            continue
+        labels = receipt.rollout_labels
+        fractions = [rollout.fraction, *(share.fraction for share in rollout.label_shares)]
+        if labels in list_exclusions(archive.state.rollout) and labels not in list_exclusions(rollout):
+            yield receipt, f"the end of the exclusion of {format_labels(labels or {})}"
+        elif unix_time - receipt.unix_time >= _MIN_PILOT_SECONDS and any(0 < f < 1 for f in fractions):
+            yield receipt, "the rollout change"
 
 
 def find_lost_changes(

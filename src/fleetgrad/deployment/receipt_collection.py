@@ -19,8 +19,10 @@ from fleetgrad.server.admin.client.receipts import (
     describe_unlistable_copies,
     list_copy_directories,
     parse_bundle_version,
+    read_all_receipts,
     read_receipts,
     write_bundle,
+    write_copy,
 )
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.tls import REPLICA_AUTHORITY_FILE
@@ -33,7 +35,9 @@ class ReceiptFiles(NamedTuple):
     replayed_names: frozenset[str] = frozenset()
     """The receipts that a restore in the backup's history has applied, or has listed as skipped."""
     omitted_receipts: Mapping[Path, Receipt] = {}
-    """This user's copies of the receipts of later restored clusters whose directories were not passed."""
+    """This user's copies that are not applied, because they were not passed or are in `skipped_names`."""
+    skipped_names: frozenset[str] = frozenset()
+    """The receipts that a restore in the backup's history, or the newest passed one, did not apply."""
 
 
 def _is_source_present(source: BackupSource) -> bool:
@@ -42,6 +46,13 @@ def _is_source_present(source: BackupSource) -> bool:
         config = load_administrator_config(Path(source.receipts_directory).parent)
         return (config.credentials_path / REPLICA_AUTHORITY_FILE).read_text() == source.replica_authority_pem
     return False
+
+
+def _is_unrelated_cluster(directory: Path, public_keys: Sequence[bytes]) -> bool:
+    """A cluster with another server key is unrelated unless it was restored, which skips version numbers."""
+    receipts, failures = read_all_receipts(directory)
+    is_restored = any(receipt.version > receipt.head_index for receipt in receipts.values())
+    return not (failures or is_restored or read_receipts(directory, public_keys)[0])
 
 
 def _list_renamed_directories(path: Path) -> list[Path]:
@@ -75,6 +86,11 @@ def _has_unread_changes(
 
 def _is_bundled(path: Path) -> bool:
     return path.parent.match(BUNDLE_PATTERN)
+
+
+def get_containing_directory(path: Path) -> Path:
+    """Return the directory that has the file of the receipt at `path`, or its bundle."""
+    return path.parent.parent if _is_bundled(path) else path.parent
 
 
 def _read_directories(
@@ -121,72 +137,114 @@ def add_later_public_keys(
     return add_later_public_keys(archive, directories, all_keys) if new_keys else all_keys
 
 
-def _read_with_source(
-    archive: Archive, source: BackupSource, directories: Sequence[Path], public_keys: Sequence[bytes]
-) -> ReceiptFiles:
-    """Without `directories`, this user's copies complete the directory that took the backup.
+def _describe_source_omissions(
+    archive: Archive,
+    source: BackupSource,
+    directories: Sequence[Path],
+    public_keys: Sequence[bytes],
+    receipts: dict[Path, Receipt],
+) -> list[str]:
+    """Describe the evidence that `receipts` lack some of the directory that took the backup.
 
-    They lack other users' receipts, so they do not excuse an outdated copy in `directories`, or a renamed
+    Copies lack other users' receipts, so they do not excuse an outdated copy in `directories`, or a renamed
     directory.
     """
     source_path = Path(source.receipts_directory)
     copy_paths = list_copy_directories(public_keys, source_path)
-    files = _read_directories(archive, [*(directories or copy_paths), source_path], public_keys)
-    read_items, failures = {path.name: (path, r) for path, r in files.receipts.items()}, []
+    read_items, failures = {path.name: (path, r) for path, r in receipts.items()}, []
     if directories and source.receipt_name and source.receipt_name not in read_items:
         failures.append(
             f"the receipt {source.receipt_name} of {source_path}, which took the backup, is missing, "
             "and so may be later ones" + "".join(f" (there are copies in {path})" for path in copy_paths)
         )
+    if _is_source_present(source):
+        return failures
     passed_items = {
         name: item for name, item in read_items.items() if directories or item[0].is_relative_to(source_path)
     }
-    expected_items = dict.fromkeys(copy_paths, read_items)
-    if _is_source_present(source):
-        # A restored cluster that used this path has since been replaced by the backup's own.
-        later_paths = _split_later_paths(archive, files.receipts)[1]
-        omitted_paths = later_paths - {path for path, _ in passed_items.values()}
-        files = files._replace(receipts={p: r for p, r in files.receipts.items() if p not in omitted_paths})
-    else:
-        failures += describe_unlistable_copies(public_keys)
-        expected_items = dict.fromkeys(_list_renamed_directories(source_path), passed_items)
-        expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
+    failures += describe_unlistable_copies(public_keys)
+    expected_items = dict.fromkeys(_list_renamed_directories(source_path), passed_items)
+    expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
     for path, items in expected_items.items():
-        receipts = read_receipts(path, public_keys)[0]
-        receipts = {p: r for p, r in receipts.items() if not _is_bundled(p)}
-        if _has_unread_changes(archive, receipts, items, bool(directories)):
+        own_files = {p: r for p, r in read_receipts(path, public_keys)[0].items() if not _is_bundled(p)}
+        if _has_unread_changes(archive, own_files, items, bool(directories)):
             failures.append(
                 f"{source_path}, which took the backup, has changed, and {path} has later receipts"
             )
-    return files._replace(failures=files.failures + failures)
+    return failures
+
+
+def _list_source_paths(
+    source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
+) -> list[Path]:
+    if source is None:
+        return []
+    path = Path(source.receipts_directory)
+    is_replaced = directories and not _is_source_present(source) and _is_unrelated_cluster(path, public_keys)
+    return [] if is_replaced else [path]
+
+
+def _list_skipped_names(receipts: Iterable[Receipt]) -> frozenset[str]:
+    """Return those of the newest restore among `receipts`, which include the ones that it inherited."""
+    records = {receipt.version: receipt.restore for receipt in receipts if receipt.restore}
+    return frozenset(records[max(records)].skipped_names if records else ())
 
 
 def collect_receipts(
     archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
 ) -> ReceiptFiles:
-    """Read `directories`, the directory that took the backup and this user's copies, and report omissions."""
+    """Read `directories`, the directory that took the backup and this user's copies, and report omissions.
+
+    A copy may be from a test or a clone. So it is applied without being passed only if it replaces the
+    missing directory that took the backup, and is not from a later restored cluster.
+    """
     for directory in directories:
         if not directory.is_dir():
             raise InputError(f"receipts={directory} is not a directory")
-    if source is None:
-        files = _read_directories(archive, directories, public_keys)
-    else:
-        files = _read_with_source(archive, source, directories, public_keys)
-    read_names = {path.name for path in files.receipts}
+    source_paths = _list_source_paths(source, directories, public_keys)
+    receipts, failures, replayed_names, *_ = _read_directories(
+        archive, [*directories, *source_paths], public_keys
+    )
     all_keys = add_later_public_keys(archive, (), public_keys)
-    copies, copy_failures, *_ = _read_directories(
-        archive, list_copy_directories(all_keys), all_keys, files.receipts
+    copy_directories = list_copy_directories(all_keys)
+    copies, copy_failures, replayed_copy_names, *_ = _read_directories(
+        archive, copy_directories, all_keys, receipts
     )
+    history_skipped_names = _list_skipped_names(
+        r for r in (*receipts.values(), *copies.values()) if r.restore and archive.has_version(r.version)
+    )
+    skipped_names = history_skipped_names | _list_skipped_names(receipts.values())
     own_paths, restored_paths = _split_later_paths(archive, copies)
-    copies = {path: receipt for path, receipt in copies.items() if path.name not in read_names}
-    # A restored cluster may have been a test, so only its restore's own receipt, a stop, applies unasked.
-    applied_paths = own_paths | {path for path in restored_paths & copies.keys() if copies[path].restore}
-    omitted_paths = restored_paths - applied_paths
-    return files._replace(
-        receipts=files.receipts | {path: r for path, r in copies.items() if path in applied_paths},
-        failures=list(dict.fromkeys(files.failures + copy_failures)),
-        omitted_receipts={path: r for path, r in copies.items() if path in omitted_paths},
+    if source and not directories and not _is_source_present(source):
+        source_copies = _read_directories(
+            archive, list_copy_directories(public_keys, source_paths[0]), public_keys
+        ).receipts
+        excluded_names = {path.name for path in (*receipts, *restored_paths)} | skipped_names
+        receipts |= {path: r for path, r in source_copies.items() if path.name not in excluded_names}
+    if source:
+        failures += _describe_source_omissions(archive, source, directories, public_keys, receipts)
+    read_names, later_paths = {path.name for path in receipts}, own_paths | restored_paths
+    copies = {path: r for path, r in copies.items() if path in later_paths and path.name not in read_names}
+    # A restore's own receipt is only a stop, which is safe to apply.
+    receipts |= {path: r for path, r in copies.items() if r.restore and path.name not in skipped_names}
+    # One directory of copies has the receipts of every cluster that used its path.
+    resolved_directories = {directory.resolve() for directory in copy_directories}
+    omitted_receipts = {path: r for path, r in copies.items() if path not in receipts} | {
+        path: receipt
+        for path, receipt in receipts.items()
+        if path.name in skipped_names and get_containing_directory(path).resolve() in resolved_directories
+    }
+    return ReceiptFiles(
+        {path: receipt for path, receipt in receipts.items() if path not in omitted_receipts},
+        list(dict.fromkeys(failures + copy_failures)),
+        replayed_names | replayed_copy_names | history_skipped_names,
+        omitted_receipts,
+        skipped_names,
     )
+
+
+def _get_receipts_directory(cluster_directory: Path) -> Path:
+    return load_administrator_config(cluster_directory).credentials_path.with_name(RECEIPTS_DIRECTORY)
 
 
 def save_receipts(
@@ -194,22 +252,25 @@ def save_receipts(
     public_key: bytes,
     restore_receipt: Receipt,
     receipts: dict[Path, Receipt],
-    omitted_receipts: Mapping[Path, Receipt],
     is_trial: bool,
 ) -> None:
     """Keep `receipts` with the restored cluster: its own presuppose them, and an older backup lacks them."""
-    directory = load_administrator_config(cluster_directory).credentials_path.with_name(RECEIPTS_DIRECTORY)
+    directory = _get_receipts_directory(cluster_directory)
     if is_trial:
         write_file_durably(directory / TRIAL_FILE, restore_receipt.version.to_bytes(8))
         # In a bundle, the receipts of an earlier trial would lose their mark.
         receipts = {path: r for path, r in receipts.items() if not path.with_name(TRIAL_FILE).exists()}
     else:
         receipts = receipts | {Path(create_receipt_name(public_key, restore_receipt)): restore_receipt}
-        # Restores of this cluster's backups read the copies of its path, and must know which were skipped.
-        for copy_directory in list_copy_directories([public_key], directory):
-            receipts |= {path: r for path, r in omitted_receipts.items() if path.parent == copy_directory}
     if receipts:
         write_bundle(directory, public_key, restore_receipt.version, receipts)
+
+
+def copy_saved_receipts(cluster_directory: Path, public_key: bytes) -> None:
+    """Copies are stored by path, so `cluster_directory` must be the final one."""
+    directory = _get_receipts_directory(cluster_directory)
+    for path in directory.parent.glob(BUNDLE_PATTERN):
+        write_copy(path, directory, public_key)
 
 
 def remove_trial_receipts(archive: Archive, files: ReceiptFiles) -> ReceiptFiles:

@@ -12,10 +12,16 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.entries import Device, Enrolment, EntryBody, Quarantine, Rollout
 from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout
-from fleetgrad.coordinator.state import create_entry
-from fleetgrad.deployment.missed_receipts import find_lost_changes, find_missed_changes, list_exclusions
+from fleetgrad.coordinator.state import State, create_entry
+from fleetgrad.deployment.missed_receipts import (
+    find_lost_changes,
+    find_lost_shares,
+    find_missed_changes,
+    list_exclusions,
+)
 from fleetgrad.deployment.receipt_collection import (
     ReceiptFiles,
+    get_containing_directory,
     remove_trial_receipts,
 )
 from fleetgrad.deployment.receipt_order import (
@@ -45,6 +51,10 @@ class Replay(NamedTuple):
     revocation_count: int
     failures: list[str]
     """Describes each receipt that could not be read or applied."""
+    applied_receipts: dict[Path, Receipt]
+    """Includes those that the backup already has."""
+    skipped_names: list[str]
+    """See `RestoreRecord`."""
 
 
 def append_body(archive: Archive, body: EntryBody, unix_time: float) -> None:
@@ -224,6 +234,7 @@ class _Replayer:
 
 
 def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], cause: str) -> list[str]:
+    """`cause` may have the placeholder `{directory}`, for that of each receipt."""
     paths = {
         id(receipt): path for path, receipt in (*files.receipts.items(), *files.omitted_receipts.items())
     }
@@ -232,7 +243,8 @@ def _describe_failures(files: ReceiptFiles, changes: list[tuple[Receipt, str]], 
         if (path := paths[id(receipt)]).name not in files.replayed_names:
             descriptions[path].append(description)
     return [
-        f"cannot apply change_count={len(texts)} of the receipt {path}, because {cause}: "
+        f"cannot apply change_count={len(texts)} of the receipt {path}, because "
+        f"{cause.format(directory=get_containing_directory(path))}: "
         + ", ".join(texts[:_MAX_LISTED_CHANGE_COUNT])
         for path, texts in descriptions.items()
     ]
@@ -265,12 +277,47 @@ def _list_late_revocations(archive: Archive, files: ReceiptFiles, receipts: list
     ]
 
 
-def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> Replay:
+def _describe_omitted_receipts(
+    archive: Archive,
+    files: ReceiptFiles,
+    applied_receipts: list[Receipt],
+    backup_state: State,
+    unix_time: float,
+) -> list[str]:
+    backup_unix_time = archive.entries.read_entry(backup_state.head_index).unix_time
+    earlier_receipts, epochs = order_receipts(files.omitted_receipts.values(), backup_state)
+    changes = [
+        change
+        for epoch in (*split_into_epochs(earlier_receipts), *epochs)
+        for change in (find_lost_changes(archive, applied_receipts, epoch) if epoch else ())
+    ]
+    changes += [(receipt, "the rollout change") for receipt in epochs[0] if receipt.rollout]
+    for epoch in epochs[1:]:
+        changes += find_lost_shares(archive, epoch, backup_unix_time, unix_time)
+    skipped_ids = {id(r) for path, r in files.omitted_receipts.items() if path.name in files.skipped_names}
+    return _describe_failures(
+        files, [change for change in changes if id(change[0]) in skipped_ids], "an earlier restore skipped it"
+    ) + _describe_failures(
+        files,
+        [change for change in changes if id(change[0]) not in skipped_ids],
+        "it may be from a test or a clone (if not, pass its directory or --receipts {directory})",
+    )
+
+
+def replay_receipts(
+    archive: Archive, files: ReceiptFiles, public_keys: Sequence[bytes], unix_time: float
+) -> Replay:
     """Append the receipts that follow `archive`, in their original order and with their original times."""
-    files = remove_trial_receipts(archive, files)
+    files, backup_state = remove_trial_receipts(archive, files), archive.state
     earlier_receipts, epochs = order_receipts(files.receipts.values(), archive.state)
     missed_changes = list(find_missed_changes(archive, earlier_receipts))
     epochs, abandoned_epochs = split_abandoned_epochs(archive, epochs)
+    replaced_keys = [
+        (receipt, "the replacement of the server key")
+        for epoch in epochs
+        for receipt in epoch
+        if receipt.restore and receipt.restore.server_public_key not in public_keys
+    ]
     epochs[0][:0] = _list_late_revocations(archive, files, earlier_receipts)
     for epoch in epochs[1:]:  # a restore's version is its time in milliseconds
         start = Receipt(epoch[0].version, 0, epoch[0].version / 1000, restore=epoch[0].restore)
@@ -294,10 +341,15 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
             ]
             conflicts += [(receipt, text) for text in replayer.take_conflicts()]
     replayer.append_unseen_exclusions(unix_time)
-    abandoned_changes, omitted_changes = (
-        [change for epoch in unapplied_epochs for change in find_lost_changes(archive, receipts, epoch)]
-        for unapplied_epochs in (abandoned_epochs, split_into_epochs(files.omitted_receipts.values()))
-    )
+    abandoned_changes = [c for epoch in abandoned_epochs for c in find_lost_changes(archive, receipts, epoch)]
+    abandoned_ids = {id(receipt) for epoch in abandoned_epochs for receipt in epoch}
+    replayed_ids, old_skipped_names = set(map(id, receipts)), files.skipped_names & files.replayed_names
+    applied_receipts = {
+        path: receipt
+        for path, receipt in files.receipts.items()
+        if id(receipt) in replayed_ids or not (id(receipt) in abandoned_ids or path.name in old_skipped_names)
+    }
+    found_names = files.skipped_names | {path.name for path in (*files.receipts, *files.omitted_receipts)}
     return Replay(
         find_rollback_source(archive, receipts),
         len(replayer.enrolled_names),
@@ -308,7 +360,8 @@ def replay_receipts(archive: Archive, files: ReceiptFiles, unix_time: float) -> 
         + _describe_failures(files, conflicts, "it undoes a change that its cluster may have lacked")
         + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it")
         + _describe_failures(files, abandoned_changes, "an earlier cluster ran after its cluster's restore")
-        + _describe_failures(
-            files, omitted_changes, "its restored cluster was not passed, was abandoned, or has another key"
-        ),
+        + _describe_failures(files, replaced_keys, "--replace-server-key is not given")
+        + _describe_omitted_receipts(archive, files, receipts, backup_state, unix_time),
+        applied_receipts,
+        sorted(found_names - {path.name for path in applied_receipts}),
     )

@@ -27,7 +27,7 @@ from fleetgrad.deployment.original_cluster import OriginalCluster
 from fleetgrad.deployment.receipt_collection import (
     add_later_public_keys,
     collect_receipts,
-    remove_trial_receipts,
+    copy_saved_receipts,
     save_receipts,
 )
 from fleetgrad.deployment.receipt_replay import append_body, compute_device_digest, replay_receipts
@@ -139,8 +139,7 @@ def restore_backup(
                     )
                 else:
                     source_version, optimizer_state = backup_version, archive.state.optimizer_state
-                receipts = remove_trial_receipts(archive, files).receipts
-                replay = replay_receipts(archive, files, now)
+                replay = replay_receipts(archive, files, public_keys, now)
                 if replay.failures and not skips_failed_receipts:
                     raise InputError(
                         f"{'; '.join(replay.failures)}. Pass --receipts with a readable copy of every "
@@ -164,27 +163,26 @@ def restore_backup(
                     replay.failures,
                 )
                 head_index, device_digest = archive.head_index, compute_device_digest(archive)
+
+            def write_receipts(staging: ClusterLayout) -> None:
+                new_public_key = bytes.fromhex(load_endpoints(staging.endpoints_path).server_public_key)
+                receipts = replay.applied_receipts
+                receipt = Receipt(
+                    report.version,
+                    head_index,
+                    # A replica's clock may be ahead, and what this restore has read does not follow it.
+                    max(now, backup_unix_time, *(receipt.unix_time for receipt in receipts.values())),
+                    restore=RestoreRecord(new_public_key, device_digest, replay.skipped_names),
+                )
+                save_receipts(staging.directory, public_key, receipt, receipts, allows_running_original)
+
             create_cluster(
                 cluster_directory,
                 path,
                 addresses,
                 None if replaces_server_key else private_key,
                 earlier_public_keys=public_keys if replaces_server_key else earlier_keys,
+                write_extra_files=write_receipts,
             )
-            endpoints = load_endpoints(ClusterLayout(cluster_directory).endpoints_path)
-            receipt = Receipt(
-                report.version,
-                head_index,
-                # A replica's clock may be ahead, and what this restore has read does not follow it.
-                max(now, backup_unix_time, *(receipt.unix_time for receipt in receipts.values())),
-                restore=RestoreRecord(bytes.fromhex(endpoints.server_public_key), device_digest),
-            )
-            save_receipts(
-                cluster_directory,
-                public_key,
-                receipt,
-                receipts,
-                files.omitted_receipts,
-                allows_running_original,
-            )
+            copy_saved_receipts(cluster_directory, public_key)
     return report

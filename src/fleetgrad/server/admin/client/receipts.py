@@ -41,6 +41,8 @@ class RestoreRecord(msgspec.Struct, frozen=True):
     server_public_key: bytes
     device_digest: bytes
     """Of every device's name, key, labels and quarantine."""
+    skipped_names: list[str] = []
+    """Of the receipts that this restore, or one that it continues, found and did not apply."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -107,13 +109,12 @@ def describe_unlistable_copies(server_public_keys: Sequence[bytes]) -> list[str]
     return failures
 
 
-def _write_with_copy(path: Path, content: bytes, directory: Path, server_public_key: bytes) -> None:
+def write_copy(path: Path, directory: Path, server_public_key: bytes) -> None:
     """`directory` is the receipts directory. The copy is optional, since a service may have no home."""
-    write_file_durably(path, content)
     if not (directory / TRIAL_FILE).exists():
         try:
             copy_directory = _get_copies_root(server_public_key) / _hash_path(directory)
-            write_file_durably(copy_directory / path.name, content)
+            write_file_durably(copy_directory / path.name, path.read_bytes())
         except (OSError, RuntimeError) as error:
             logger.warning("cannot copy %s (%s); set XDG_STATE_HOME to a writable directory", path, error)
 
@@ -125,7 +126,8 @@ def create_receipt_name(server_public_key: bytes, receipt: Receipt) -> str:
 
 def write_receipt(directory: Path, server_public_key: bytes, receipt: Receipt) -> None:
     path = directory / create_receipt_name(server_public_key, receipt)
-    _write_with_copy(path, msgspec.msgpack.encode(receipt), directory, server_public_key)
+    write_file_durably(path, msgspec.msgpack.encode(receipt))
+    write_copy(path, directory, server_public_key)
 
 
 def write_bundle(
@@ -134,7 +136,7 @@ def write_bundle(
     """Save `receipts` beside the receipts `directory` of the cluster that starts at `first_version`."""
     content = zlib.compress(msgspec.msgpack.encode({path.name: r for path, r in receipts.items()}))
     name = BUNDLE_PATTERN.replace("*", f"{_get_cluster_prefix(server_public_key)}-version-{first_version}")
-    _write_with_copy(directory.with_name(name), content, directory, server_public_key)
+    write_file_durably(directory.with_name(name), content)
 
 
 def parse_bundle_version(path: Path) -> int | None:
@@ -174,10 +176,8 @@ def _read_bundle(path: Path) -> dict[Path, Receipt]:
     return {path / name: receipt for name, receipt in receipts.items()}
 
 
-def read_receipts(
-    directory: Path, server_public_keys: Sequence[bytes]
-) -> tuple[dict[Path, Receipt], dict[Path, str]]:
-    """Return one cluster's receipts below `directory` by path, and a description of each failure.
+def read_all_receipts(directory: Path) -> tuple[dict[Path, Receipt], dict[Path, str]]:
+    """Return the receipts below `directory` by path, and a description of each failure.
 
     The path of a bundled receipt is that of its bundle, followed by its name.
     """
@@ -198,6 +198,14 @@ def read_receipts(
                 receipts[path] = _read_receipt(path)
         except (OSError, ValueError, zlib.error) as error:
             failures[path] = f"cannot read the {'receipts in' if is_bundle else 'receipt'} {path}: {error}"
+    return receipts, failures
+
+
+def read_receipts(
+    directory: Path, server_public_keys: Sequence[bytes]
+) -> tuple[dict[Path, Receipt], dict[Path, str]]:
+    """Like `read_all_receipts`, but only those of one cluster."""
+    receipts, failures = read_all_receipts(directory)
     prefixes = tuple(f"{_get_cluster_prefix(key)}-" for key in server_public_keys)
     own_receipts = {path: r for path, r in receipts.items() if path.name.startswith(prefixes)}
     last_path = max(
