@@ -116,7 +116,7 @@ static void send_request(udp_connection *connection, fg_request *request) {
     request->has_report = request->fetch.part_count && !connection->omits_report;
     request->activity = (fg_activity)connection->store->report->activity;
     /* Without a saved report, as after release 0.6.0, a submit must not replace the cluster's copy. */
-    if (!connection->store->is_fetch && !request->activity && !request->fault)
+    if (!connection->store->report->is_recorded)
         request->activity = FG_ACTIVITY_UNCHANGED;
     memcpy(request->cookie, session->cookie, FG_COOKIE_SIZE);
     /* The counter and the submission are durable before the request is sent. */

@@ -48,7 +48,7 @@ typedef struct {
 /* What the last fetch command reported. Every request with a fetch replaces the cluster's copy. */
 typedef struct {
     record_header header;
-    uint8_t fault, activity;
+    uint8_t fault, activity, is_recorded;
 } report_record;
 
 enum {

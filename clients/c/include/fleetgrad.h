@@ -277,8 +277,8 @@ enum { FG_AVERAGED_EPISODE_COUNT = 32, FG_TRIAL_PAIR_COUNT = 4 };
 
 typedef struct {
     uint32_t episode_count, pair_count, remaining_count, delay_count, decline_delay_count;
-    double mean, variance, cumulative_drop, fallback_return, min_mean, pair_margin;
-    double returns[FG_AVERAGED_EPISODE_COUNT], advantages[FG_TRIAL_PAIR_COUNT], fallback_returns[FG_TRIAL_PAIR_COUNT];
+    double mean, variance, cumulative_drop, policy_advantage, fallback_return, min_mean, pair_margin;
+    double returns[FG_AVERAGED_EPISODE_COUNT], fallback_returns[FG_TRIAL_PAIR_COUNT];
     bool keeps_reference, has_min_mean, is_refused;
 } fg_return_check;
 

@@ -1,3 +1,4 @@
+#include <float.h>
 #include <math.h>
 #include <string.h>
 
@@ -10,8 +11,12 @@ enum { MIN_EPISODE_COUNT = 8, TRIAL_EPISODE_COUNT = 2 * FG_TRIAL_PAIR_COUNT, REF
 #define MAX_DROP 5.0
 #define TRIAL_THRESHOLD 4.0
 
-/* Of an outlier's deviation from the median to the upper quartile of those deviations. */
-#define OUTLIER_RATIO 6.0
+/* Of a single outlier's deviation from the median to the next largest. Deviations that recur may be real. */
+#define ISOLATED_RATIO 3.0
+/* Of any outlier's deviation to the median's magnitude plus the upper quartile of the deviations. */
+#define IMPLAUSIBLE_RATIO 1000.0
+/* Of the moving standard deviation to max_deviation. Above it, outliers have entered the variance. */
+#define RECOMPUTATION_RATIO 10.0
 /* A larger magnitude could overflow the variance, and counts as missing. */
 #define MAX_RETURN 1e150
 
@@ -31,13 +36,16 @@ static void insert_sorted(double *sorted, uint32_t count, double value) {
     sorted[count] = value;
 }
 
-/* `count` is from 1 to FG_AVERAGED_EPISODE_COUNT. Up to a quarter of `values`, or one of three, can be outliers. */
+/* `count` is from 1 to FG_AVERAGED_EPISODE_COUNT. Below MIN_EPISODE_COUNT, no deviation is isolated. */
 static inlier_summary summarize_inliers(const double *values, uint32_t count) {
     double buffer[FG_AVERAGED_EPISODE_COUNT] = {0};
     for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, values[i]);
     double median = (buffer[(count - 1) / 2] + buffer[count / 2]) / 2;
     for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, fabs(values[i] - median));
-    double max_deviation = OUTLIER_RATIO * buffer[count - 1 - (count + 1) / 4];
+    double scale = fabs(median) + buffer[count - 1 - (count + 1) / 4];
+    double max_deviation = scale > 0 ? IMPLAUSIBLE_RATIO * scale : (double)INFINITY;
+    if (count >= MIN_EPISODE_COUNT && buffer[count - 2] > 0)
+        max_deviation = fmin(max_deviation, ISOLATED_RATIO * buffer[count - 2]);
     uint32_t inlier_count = 0;
     for (uint32_t i = 0; i < count; i++)
         if (fabs(values[i] - median) <= max_deviation) buffer[inlier_count++] = values[i] - median;
@@ -58,8 +66,7 @@ void fg_record_reference(fg_return_check *check, double episode_return) {
     if (was_full) memmove(check->returns, check->returns + 1, --check->episode_count * sizeof(double));
     check->returns[check->episode_count++] = episode_return;
     inlier_summary inliers = summarize_inliers(check->returns, check->episode_count);
-    /* A standard deviation above max_deviation comes from returns that are now outliers. */
-    if (!was_full || sqrt(check->variance) > inliers.max_deviation) {
+    if (!was_full || sqrt(check->variance) > RECOMPUTATION_RATIO * inliers.max_deviation) {
         check->mean = inliers.mean;
         check->variance = inliers.variance;
     } else if (fabs(episode_return - inliers.median) <= inliers.max_deviation) {
@@ -73,14 +80,9 @@ void fg_record_reference(fg_return_check *check, double episode_return) {
     check->has_min_mean = true;
 }
 
-/* A trial changes nothing if it has no complete pair, or if an outlier decides it. */
+/* Every pair counts, because a policy's gain or harm may lie in a few episodes. */
 static void end_trial(fg_return_check *check) {
-    double advantage_sum = 0;
-    for (uint32_t i = 0; i < check->pair_count; i++) advantage_sum += check->advantages[i];
-    bool is_lost = advantage_sum < 0;
-    if (check->pair_count > 0 && is_lost == (summarize_inliers(check->advantages, check->pair_count).mean < 0))
-        check->is_refused = is_lost;
-    else check->keeps_reference = true;
+    check->is_refused = check->policy_advantage < 0;
     if (check->is_refused) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
     if (check->is_refused || !check->keeps_reference) {
         check->episode_count = check->delay_count = 0;
@@ -88,6 +90,8 @@ static void end_trial(fg_return_check *check) {
         if (check->has_min_mean) check->min_mean = summarize_inliers(check->fallback_returns, check->pair_count).mean;
     }
     check->pair_count = 0;
+    /* Without a complete pair of unequal returns, a refusal continues. */
+    check->policy_advantage = check->is_refused ? -DBL_MIN : 0;
     check->pair_margin = 0;
     check->decline_delay_count = FG_AVERAGED_EPISODE_COUNT;
     check->keeps_reference = false;
@@ -100,7 +104,7 @@ static void record_trial_episode(fg_return_check *check, double episode_return) 
     if (check->remaining_count > TRIAL_EPISODE_COUNT) fg_record_reference(check, episode_return);
     else if (!fg_allows_policy(check)) check->fallback_return = episode_return;
     else if (isfinite(advantage)) {
-        check->advantages[check->pair_count] = advantage + check->pair_margin;
+        check->policy_advantage += advantage + check->pair_margin;
         check->fallback_returns[check->pair_count++] = check->fallback_return;
     } else {
         check->keeps_reference = true;

@@ -5,6 +5,7 @@ clients/c/src/return_check.c makes the same decisions, but has no `is_partial`.
 
 import math
 import statistics
+import sys
 from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -13,8 +14,12 @@ _MIN_EPISODE_COUNT, _AVERAGED_EPISODE_COUNT = 8, 32
 _DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
 """Of Page's cumulative sum, in standard deviations of the returns. A trial needs three bad episodes."""
 _TRIAL_EPISODE_COUNT, _REFUSAL_EPISODE_COUNT = 8, 32
-_OUTLIER_RATIO = 6.0
-"""Of an outlier's deviation from the median to the upper quartile of those deviations."""
+_ISOLATED_RATIO = 3.0
+"""Of a single outlier's deviation from the median to the next largest. Deviations that recur may be real."""
+_IMPLAUSIBLE_RATIO = 1000.0
+"""Of any outlier's deviation to the median's magnitude plus the upper quartile of the deviations."""
+_RECOMPUTATION_RATIO = 10.0
+"""Of the moving standard deviation to `max_deviation`. Above it, outliers have entered the variance."""
 _MAX_RETURN = 1e150
 """A larger magnitude could overflow the variance."""
 
@@ -28,10 +33,13 @@ class _Inliers(NamedTuple):
 
 
 def _summarize_inliers(values: Sequence[float]) -> _Inliers:
-    """Up to a quarter of `values`, or one of three, can be outliers."""
+    """Fewer than `_MIN_EPISODE_COUNT` values cannot show that a deviation is isolated."""
     median = statistics.median(values)
     deviations = sorted(abs(value - median) for value in values)
-    max_deviation = _OUTLIER_RATIO * deviations[-1 - (len(values) + 1) // 4]
+    scale = abs(median) + deviations[-1 - (len(values) + 1) // 4]
+    max_deviation = _IMPLAUSIBLE_RATIO * scale if scale else math.inf
+    if len(values) >= _MIN_EPISODE_COUNT and deviations[-2]:
+        max_deviation = min(max_deviation, _ISOLATED_RATIO * deviations[-2])
     errors = [value - median for value in values if abs(value - median) <= max_deviation]
     offset = sum(errors) / len(errors)
     variance = sum((error - offset) * (error - offset) for error in errors) / len(errors)
@@ -55,7 +63,7 @@ class ReturnCheck:
         self._remaining_count = 0
         """Counts down the episodes of a refusal and then those of the trial that follows it."""
         self._mean = self._variance = self._cumulative_drop = self._fallback_return = 0.0
-        self._advantages: list[float] = []
+        self._policy_advantage = 0.0
         self._fallback_returns: list[float] = []
         """These two are of the running trial's complete pairs."""
         self._keeps_reference = False
@@ -109,8 +117,7 @@ class ReturnCheck:
         was_full = len(self._returns) == _AVERAGED_EPISODE_COUNT
         self._returns.append(episode_return)
         inliers = _summarize_inliers(self._returns)
-        # A standard deviation above `max_deviation` comes from returns that are now outliers.
-        if not was_full or math.sqrt(self._variance) > inliers.max_deviation:
+        if not was_full or math.sqrt(self._variance) > _RECOMPUTATION_RATIO * inliers.max_deviation:
             self._mean, self._variance = inliers.mean, inliers.variance
         elif abs(episode_return - inliers.median) <= inliers.max_deviation:
             weight, error = 1 / _AVERAGED_EPISODE_COUNT, episode_return - self._mean
@@ -128,7 +135,7 @@ class ReturnCheck:
         elif not self.allows_policy:
             self._fallback_return, self._is_fallback_partial = episode_return, is_partial
         elif math.isfinite(advantage := episode_return - self._fallback_return):
-            self._advantages.append(advantage + self._pair_margin)
+            self._policy_advantage += advantage + self._pair_margin
             self._fallback_returns.append(self._fallback_return)
             self._keeps_reference |= is_partial or self._is_fallback_partial
         else:
@@ -140,12 +147,8 @@ class ReturnCheck:
             self._end_trial()
 
     def _end_trial(self) -> None:
-        """A trial changes nothing if it has no complete pair, or if an outlier decides it."""
-        is_lost = sum(self._advantages) < 0
-        if self._advantages and is_lost == (_summarize_inliers(self._advantages).mean < 0):
-            self._is_refused = is_lost
-        else:
-            self._keeps_reference = True
+        """Every pair counts, because a policy's gain or harm may lie in a few episodes."""
+        self._is_refused = self._policy_advantage < 0
         if self._is_refused:
             self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
         if self._is_refused or not self._keeps_reference:
@@ -154,5 +157,7 @@ class ReturnCheck:
             self._min_mean = (
                 -math.inf if self._is_refused else _summarize_inliers(self._fallback_returns).mean
             )
-        self._advantages, self._fallback_returns, self._pair_margin = [], [], 0.0
+        # Without a complete pair of unequal returns, a refusal continues.
+        self._policy_advantage = -sys.float_info.min if self._is_refused else 0.0
+        self._fallback_returns, self._pair_margin = [], 0.0
         self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT

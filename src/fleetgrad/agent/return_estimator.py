@@ -24,15 +24,17 @@ class ReturnEstimator:
     """Imputes a missing reward from the same step of recent episodes of equal length.
 
     A reward that the policy's episodes lack comes from the fallback's, and the reverse. That hides their
-    difference, so the estimate is partial if the gap persists. If both lack it, the mean reward is used.
+    difference, so the estimate is partial if the gap persists. If both lack it, the episode's median
+    replaces it, unless recent episodes had most of their return in one step that may be the missing one.
     """
 
     def __init__(self) -> None:
         self._episodes: deque[_Episode] = deque(maxlen=_HISTORY_EPISODE_COUNT)
 
     def add_episode(self, rewards: list[float], is_policy: bool) -> ReturnEstimate:
-        """The value is NaN if at least half of `rewards` are missing."""
-        history = [episode for episode in self._episodes if len(episode.rewards) == len(rewards)]
+        """The value is NaN if at least half of `rewards` are missing, or if one cannot be imputed."""
+        recent_episodes = list(self._episodes)
+        history = [episode for episode in recent_episodes if len(episode.rewards) == len(rewards)]
         self._episodes.appendleft(_Episode(rewards, is_policy))
         measured_rewards = list(filter(math.isfinite, rewards))
         missing_indexes = [index for index, reward in enumerate(rewards) if not math.isfinite(reward)]
@@ -41,15 +43,25 @@ class ReturnEstimator:
         episode_return, is_partial = sum(measured_rewards), False
         if not missing_indexes:
             return ReturnEstimate(episode_return, is_partial)
-        mean_reward = episode_return / len(measured_rewards)
+        median_reward = statistics.median(measured_rewards)
         own_rows = [_shift_rewards(row, rewards) for row, flag in history if flag == is_policy]
         other_rows = [_shift_rewards(row, rewards) for row, flag in history if flag != is_policy]
         for index in missing_indexes:
             if (reward := _select_reward(own_rows, index)) is None:
                 reward = _select_reward(other_rows, index)
                 is_partial |= reward is not None and len(own_rows) >= _CANDIDATE_COUNT
-            episode_return += mean_reward if reward is None else reward
+            if reward is None and any(_may_be_peak(index, rewards, row) for row, _ in recent_episodes):
+                return ReturnEstimate(math.nan, True)
+            episode_return += median_reward if reward is None else reward
         return ReturnEstimate(episode_return, is_partial)
+
+
+def _may_be_peak(index: int, rewards: list[float], earlier_rewards: list[float]) -> bool:
+    """True if one of `earlier_rewards` outweighs the rest, and `index` is as far from the start or end."""
+    magnitudes = [abs(reward) if math.isfinite(reward) else 0.0 for reward in earlier_rewards]
+    peak_index = magnitudes.index(max(magnitudes))
+    is_aligned = index - peak_index in (0, len(rewards) - len(earlier_rewards))
+    return is_aligned and 2 * magnitudes[peak_index] > sum(magnitudes)
 
 
 def _shift_rewards(earlier_rewards: list[float], rewards: list[float]) -> list[float]:

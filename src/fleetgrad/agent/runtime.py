@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 import numpy as np
 
@@ -95,7 +95,11 @@ class AgentRuntime:
             listener_worker = CallbackWorker[None](
                 "listener", _MAX_CALLBACK_WAIT_SECONDS, _MAX_PENDING_EVENT_COUNT
             )
-            self._workers = (self._worker, self._status_worker, listener_worker)
+            self._workers: list[CallbackWorker[Any]] = []
+            if source is not None:
+                self._workers += [self._worker, self._status_worker]
+            if listener is not None:
+                self._workers.append(listener_worker)
             for worker in self._workers:
                 resources.callback(worker.close)
             self._agent = Agent(
@@ -113,6 +117,15 @@ class AgentRuntime:
     def __enter__(self) -> Self:
         if self._is_stopping.is_set():
             raise FleetgradError("this AgentRuntime has exited and cannot be entered again; create a new one")
+        try:
+            self._start_threads()
+        except BaseException:
+            self._is_stopping.set()
+            self._resources.close()
+            raise
+        return self
+
+    def _start_threads(self) -> None:
         for worker in self._workers:
             worker.start_thread()  # the process may be at its task limit by the first callback
         transmissions = []
@@ -121,7 +134,6 @@ class AgentRuntime:
         name = f"agent {self._agent.identity.name}"
         self._thread = threading.Thread(target=self._run_agent, args=[transmissions], name=name, daemon=True)
         self._thread.start()
-        return self
 
     def __exit__(self, *exception: object) -> None:
         with self._resources:
@@ -158,8 +170,11 @@ class AgentRuntime:
         )
 
     def _poll_agent(self) -> list[Transmission]:
-        self._status_worker.start_callback(self._read_status)
-        fault, activity = self._status_worker.take_result() or (DeviceFault.OTHER, DeviceActivity.UNKNOWN)
+        if self._source is not None:
+            self._status_worker.start_callback(self._read_status)
+            fault, activity = self._status_worker.take_result() or (DeviceFault.OTHER, DeviceActivity.UNKNOWN)
+        else:
+            fault, activity = self._read_status()
         self._agent.report_fault(fault)
         self._agent.report_activity(activity)
         self._is_online = any(route.is_routable() for route in self._transport.routes)

@@ -152,8 +152,12 @@ class HttpTransport:
         self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._reserve_queues = [queue.SimpleQueue[Callable[[], None] | None]() for _ in replicas]
-        for exchanges in self._reserve_queues:
-            threading.Thread(target=_run_queued_exchanges, args=[exchanges], daemon=True).start()
+        try:
+            for exchanges in self._reserve_queues:
+                threading.Thread(target=_run_queued_exchanges, args=[exchanges], daemon=True).start()
+        except RuntimeError:  # the process is at its task limit
+            self.close()
+            raise
 
     @property
     def has_reply(self) -> bool:
