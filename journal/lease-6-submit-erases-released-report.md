@@ -5,7 +5,7 @@ Found by a model tester of the device fixes. If `submit` is the first command af
 **Cause.** Since firmware-11, `submit` fetches the head. Each fetch replaces the cluster's copy of the activity and the fault, and 0.6.0 saved neither.
 
 **Fix.** The client lacks the values, and a fetch without a report replaces them too, so the protocol changed: a gateway does not record a fetch whose `activity` is 255.
-`submit` sends that value if it has no saved activity or fault. It grants no lease, so the recorded permission stays that of the last `fetch`.
+`submit` sends that value if it has no saved report. It grants no lease, so the recorded permission stays that of the last `fetch`.
 Repeating the gateway's own copy with a new time was rejected without a trial: another gateway may have a newer one.
 
 **Test.** `test_submit_on_released_state_keeps_the_report` in tests/c_client/test_program.py.

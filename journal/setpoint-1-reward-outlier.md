@@ -5,11 +5,11 @@ Found by a model tester on a live cluster. After one reward of ±1e6, a harmful 
 **Cause.** `ReturnCheck` and `fg_return_check` added any finite return to the mean and the variance. A trial summed its returns, so one value could also decide it,
 make the harmful returns the reference, and set the limit of a decline. A return near the largest double made the state NaN.
 
-**Fix.** In Python and C, one function finds the outliers of a list, by the median and the upper quartile of the deviations from it.
+**Fix.** In Python and C, one function finds the outliers of a list. [outlier-1](outlier-1-trial-ignores-frequent-harm.md) narrowed its rule, and has the current figures. The tables below are of the first rule.
 
-- The reference keeps its last 32 returns, and omits their outliers. Until it has 32, and whenever its standard deviation exceeds the outliers' limit, it is recomputed from them. So it also recovers from a long run of wrong values.
-- A trial that an outlier decides changes nothing, and the limit of a decline omits outliers.
-- A refusal's returns become the reference, which stays if an incomplete trial ends the refusal. One or two pairs cannot show an outlier.
+- The reference keeps its last 32 returns, and omits their outliers. Until it has 32, and whenever its standard deviation is far above the outliers' limit, it is recomputed from them. So it also recovers from a long run of wrong values.
+- The limit of a decline omits an outlier, so the next trial corrects one that an outlier won.
+- A refusal's returns become the reference, which stays if an incomplete trial ends the refusal.
 - A magnitude above 1e150 counts as missing.
 
 No stored state is affected: `Actor` and the C program do not save the check.
@@ -24,7 +24,10 @@ The table has the share of 600 runs in which a harmful policy acted in over half
 | Before | 0 | 0.008 | 0.172 | 0.218 | 0.218 | 0.285 |
 | After | 0 | 0.003 | 0.002 | 0 | 0 | 0 |
 
-On a live cluster, the policy now acts on 23 days, or on 29 if the outlier is in the first trial.
+On a live cluster, the policy then acted on 23 days.
+
+**Still open.** One wrong reward can decide one trial. Two of similar size within 32 episodes count as real, unless they are 1,000 times the usual magnitude.
+Both have an expected-failure test in tests/known_issues/test_controller.py.
 
 **Test.** The five tests of outliers at the end of tests/agent/test_return_check.py. tests/c_client/test_return_check.py compares C with Python on returns with 2% and 30% outliers.
 

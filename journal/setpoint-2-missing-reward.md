@@ -6,7 +6,7 @@ Found by a model tester on a live cluster. A harmful policy acted on 180 of 180 
 so it failed if the same step was always missing, or if the lengths varied. The fault needed a quarter of the rewards to be NaN, and did not count a step without a call of `record_reward`.
 Such a device also sent no gradient.
 
-**Fix.** If no recent episode has the reward, the mean of the episode's other rewards replaces it. Eight consecutive episodes that lack a reward are reported as `INVALID_REWARD`,
+**Fix.** If no recent episode has the reward, the median of the episode's other rewards replaces it ([outlier-3](outlier-3-mean-imputed-for-sparse-reward.md)). Eight consecutive episodes that lack a reward are reported as `INVALID_REWARD`,
 unless the device may not act. On a live cluster, the policy now acts on 23 days, and the fault is set.
 
 **Test.** `test_reward_that_every_episode_lacks_does_not_disable_the_check` and `test_reward_that_every_episode_lacks_is_a_fault_until_its_repair` in tests/agent/test_return_check.py.

@@ -4,6 +4,7 @@ import select
 import socket
 import threading
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -221,3 +222,40 @@ def test_first_callbacks_run_at_the_task_limit(tmp_path, monkeypatch):
         is_ready=lambda: requests and permissions,
         after_start=lambda: monkeypatch.setattr(threading.Thread, "start", refuse_thread),
     )
+
+
+def limit_thread_starts(monkeypatch, max_count):
+    """Return the list of the threads that have started."""
+    threads, start_thread = [], threading.Thread.start
+
+    def start_limited_thread(thread):
+        if len(threads) == max_count:
+            refuse_thread(thread)
+        threads.append(thread)
+        start_thread(thread)
+
+    monkeypatch.setattr(threading.Thread, "start", start_limited_thread)
+    return threads
+
+
+@pytest.mark.parametrize("max_count", range(6))
+def test_failed_start_releases_the_state_directory_and_its_threads(tmp_path, monkeypatch, max_count):
+    identity = create_identity(World(SMALL_SPEC))
+    identity = replace(identity, replicas=identity.replicas * 2)
+    arguments = identity, tmp_path, BlockBasis(SMALL_SPEC), SimpleNamespace()
+    with monkeypatch.context() as patch:
+        threads = limit_thread_starts(patch, max_count)
+        with (
+            pytest.raises(RuntimeError, match="new thread"),
+            AgentRuntime(*arguments, transport="http", listener=AgentListener()),
+        ):
+            pass
+    with AgentRuntime(*arguments):
+        for thread in threads:
+            thread.join(30)
+            assert not thread.is_alive()
+
+
+def test_runtime_without_source_and_listener_needs_one_thread(tmp_path, monkeypatch):
+    limit_thread_starts(monkeypatch, 1)
+    assert_runtime_follows_the_cluster(tmp_path)

@@ -185,7 +185,7 @@ def test_gradual_harm_is_refused_with_missing_rewards_until_its_repair(step_weig
 def test_missing_reward_is_imputed_only_from_recent_episodes_of_equal_length():
     estimator = ReturnEstimator()
     episodes = [[2, 2, -9], [1, 1, 5, 5], *[[2, 2, math.nan]] * 8, [2, math.nan, 0], [math.nan, math.nan, 0]]
-    expected = [-5, 12, *[-5] * 7, 6, 4, math.nan]  # 6 has the mean of the other rewards
+    expected = [-5, 12, *[-5] * 7, 6, 4, math.nan]  # 6 has the median of the other rewards
     np.testing.assert_array_equal(
         [estimator.add_episode(rewards, True).value for rewards in episodes], expected
     )
@@ -262,15 +262,21 @@ def test_outlier_in_any_episode_does_not_hide_a_harmful_policy(outlier, good_cou
         returns = np.vstack([create_returns(-10, -7, good_count), create_returns(-10, -30, 120)])
         returns[outlier_index] = outlier
         decisions = run_check(returns, reference_count)[-120:]
-        assert sum(decisions) <= 25, outlier_index  # 15 without the outlier
+        # 15 without the outlier. If it wins one of the two trials, the policy acts until the next one.
+        is_in_trial = 3 <= (outlier_index - good_count) % 40 < 11 and outlier_index > good_count
+        assert sum(decisions) <= (47 if is_in_trial else 25), outlier_index
+        assert sum(decisions[-40:]) <= 7, outlier_index
 
 
 @pytest.mark.parametrize("outlier", OUTLIERS)
-def test_outlier_in_any_episode_does_not_refuse_a_good_policy(outlier):
+def test_outlier_refuses_a_good_policy_only_in_a_trial_and_until_the_next(outlier):
     for outlier_index in range(70):
         returns = np.vstack([create_returns(-10, -7, 40), create_returns(-40, -30, 80)])
         returns[outlier_index] = outlier
-        assert sum(run_check(returns)) >= 110, outlier_index  # two trials leave 112
+        decisions = run_check(returns)
+        # Two trials leave 112, and a refusal between them 80.
+        assert sum(decisions) >= (80 if 43 <= outlier_index < 51 else 110), outlier_index
+        assert all(decisions[-29:]), outlier_index
 
 
 @pytest.mark.parametrize("outlier", OUTLIERS)
@@ -325,3 +331,48 @@ def test_reward_that_only_the_policy_has_makes_the_fourth_fallback_estimate_part
     estimator.add_episode([-1, -2, -5], is_policy=True)
     estimates = [estimator.add_episode([-1, -2, math.nan], is_policy=False) for _ in range(4)]
     assert estimates == [(-8, False)] * 3 + [(-8, True)]
+
+
+def create_event_returns(policy_gains, seasonal_drop):
+    """Return 20 seeds' (fallback, policy) returns of 425 days. `seasonal_drop` applies from day 60."""
+    returns = np.random.default_rng(0).normal(-2, 0.1, (20, 425, 2))
+    returns[:, 60:] -= seasonal_drop
+    returns[:, :, 1] += policy_gains
+    return returns
+
+
+@pytest.mark.parametrize("weekday_offset", range(7))
+def test_policy_that_harms_on_three_days_a_week_is_refused(weekday_offset):
+    days = np.arange(425)
+    returns = create_event_returns(0.2 - 5 * ((days >= 60) & ((days + weekday_offset) % 7 < 3)), 0)
+    assert np.mean([run_check(rows)[60:] for rows in returns]) < 0.15
+
+
+@pytest.mark.parametrize("seasonal_drop", [6, 0.8])
+@pytest.mark.parametrize(
+    ("is_event", "min_share"),
+    [(np.arange(425) % 7 == 0, 0.95), (np.random.default_rng(1).random((20, 425)) < 1 / 7, 0.8)],
+    ids=["weekly", "random"],
+)
+def test_policy_that_gains_only_on_event_days_keeps_acting(is_event, min_share, seasonal_drop):
+    returns = create_event_returns(4 * is_event - 0.2, seasonal_drop)
+    assert np.mean([run_check(rows)[60:] for rows in returns]) > min_share
+
+
+def test_trial_with_equal_returns_does_not_end_a_refusal():
+    returns = np.repeat([(0.0, 1.0), (0.0, -1.0), (0.0, 0.0)], [20, 11, 80], axis=0)
+    assert run_check(returns)[31:] == ([0] * 32 + [0, 1] * 4) * 2
+
+
+@pytest.mark.parametrize("reward_index", [0, -1])
+def test_harmful_policy_is_refused_with_missing_sparse_rewards(reward_index):
+    decisions = []
+    for seed in range(10):
+        rng, estimator, check = np.random.default_rng(seed), ReturnEstimator(), ReturnCheck()
+        for day in range(425):
+            is_policy, rewards = check.allows_policy, np.zeros(rng.integers(8, 25))
+            rewards[reward_index] = rng.normal(10, 0.3) + is_policy * (1 if day < 60 else -1)
+            rewards[rng.random(len(rewards)) < 0.1] = math.nan
+            check.record_episode(*estimator.add_episode(rewards.tolist(), is_policy))
+            decisions += [is_policy] * (day >= 60)
+    assert np.mean(decisions) < 0.2

@@ -217,6 +217,17 @@ def test_submit_keeps_the_report_of_the_last_fetch(device):
         assert (session.fault, session.report.activity) == (fault, activity)
 
 
+def test_submit_without_activity_records_the_stop_that_it_receives(device):
+    update_job(device.world, PROVISIONED)
+    for _ in range(2):
+        fetch_policy(device)
+    (session,) = device.world.gateways[0].list_sessions()
+    assert session.is_permitted
+    device.world.commit_entry(create_rollout(0.0))
+    device.submit_gradient(device.write_gradient(0, device.world.version))
+    assert not session.is_permitted
+
+
 def test_submit_on_released_state_keeps_the_report(device):
     update_job(device.world, PROVISIONED)
     fetch_policy(device)

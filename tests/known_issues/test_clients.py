@@ -1,7 +1,10 @@
 """Open bugs of the agent."""
 
 import errno
+import itertools
 import shutil
+import subprocess
+import sys
 
 import pytest
 
@@ -104,3 +107,25 @@ def test_return_to_the_original_state_directory_does_not_undo_a_stop(tmp_path):
     device.store = FileStore(tmp_path / "a")
     restart_offline(device)
     assert not may_act(device)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="outlier-4: two refusals use the credit")
+def test_changing_address_does_not_delay_the_policy_on_a_read_only_disk():
+    world, hosts = World(SMALL_SPEC), map(str, itertools.count())
+    device = Controller(world, store=FailingStore(), byte_budget=30_000)
+    device.store.error_number = errno.EROFS
+    device.get_source_host = lambda: next(hosts)
+    world.run_for(60)
+    assert may_act(device)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="outlier-5: logging.shutdown waits")
+def test_blocked_log_handler_does_not_block_the_exit():
+    program = """
+import logging, os
+from fleetgrad.agent.runtime import logger
+logging.basicConfig(stream=os.fdopen(os.pipe()[1], "w"))
+logger.error("x" * 2**21)
+"""
+    subprocess.run([sys.executable, "-c", program], timeout=20, check=True)

@@ -8,7 +8,7 @@ import pytest
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
-from tests.agent.test_return_check import run_check
+from tests.agent.test_return_check import create_returns, run_check
 from tests.envs.test_homes import create_winter_problem
 
 
@@ -55,3 +55,18 @@ def test_gradual_harm_is_refused_with_half_of_the_returns_missing():
     returns = rng.normal(means, 0.3, (20, *means.shape))
     returns[rng.random(returns.shape) < 0.5] = np.nan
     assert np.mean([run_check(rows)[300:] for rows in returns]) < 0.15  # a permanent refusal has 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: a trial counts every pair")
+@pytest.mark.parametrize(("policy_return", "outlier", "expected_count"), [(-60, 1e9, 7), (-30, -1e9, 39)])
+def test_outlier_does_not_decide_a_trial(policy_return, outlier, expected_count):
+    returns = np.vstack([create_returns(-10, -7, 40), create_returns(-40, policy_return, 43)])
+    returns[44] = outlier
+    assert sum(run_check(returns)[40:]) == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: recurring values may be real")
+def test_two_plausible_outliers_do_not_hide_a_harmful_policy():
+    returns = np.vstack([create_returns(-10, -7, 40), create_returns(-10, -30, 43)])
+    returns[[30, 35]] = 300
+    assert sum(run_check(returns)[40:]) == 7

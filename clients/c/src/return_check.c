@@ -5,6 +5,7 @@
 #include "fleetgrad.h"
 
 enum { MIN_EPISODE_COUNT = 8, TRIAL_EPISODE_COUNT = 2 * FG_TRIAL_PAIR_COUNT, REFUSAL_EPISODE_COUNT = 32 };
+enum { MAX_VALUE_COUNT = FG_AVERAGED_EPISODE_COUNT + FG_TRIAL_PAIR_COUNT };
 
 /* Of Page's cumulative sum, in standard deviations of the returns. */
 #define DRIFT_ALLOWANCE 3.0
@@ -36,11 +37,15 @@ static void insert_sorted(double *sorted, uint32_t count, double value) {
     sorted[count] = value;
 }
 
-/* `count` is from 1 to FG_AVERAGED_EPISODE_COUNT. Below MIN_EPISODE_COUNT, no deviation is isolated. */
+static double compute_median(const double *values, uint32_t count) {
+    double sorted[MAX_VALUE_COUNT] = {0};
+    for (uint32_t i = 0; i < count; i++) insert_sorted(sorted, i, values[i]);
+    return (sorted[(count - 1) / 2] + sorted[count / 2]) / 2;
+}
+
+/* `count` is from 1 to MAX_VALUE_COUNT. Below MIN_EPISODE_COUNT, no deviation is isolated. */
 static inlier_summary summarize_inliers(const double *values, uint32_t count) {
-    double buffer[FG_AVERAGED_EPISODE_COUNT] = {0};
-    for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, values[i]);
-    double median = (buffer[(count - 1) / 2] + buffer[count / 2]) / 2;
+    double buffer[MAX_VALUE_COUNT] = {0}, median = compute_median(values, count);
     for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, fabs(values[i] - median));
     double scale = fabs(median) + buffer[count - 1 - (count + 1) / 4];
     double max_deviation = scale > 0 ? IMPLAUSIBLE_RATIO * scale : (double)INFINITY;
@@ -80,14 +85,28 @@ void fg_record_reference(fg_return_check *check, double episode_return) {
     check->has_min_mean = true;
 }
 
+/* Returns the trial's median if it has an outlier, which would otherwise prevent the next trial. */
+static double estimate_fallback_mean(const fg_return_check *check) {
+    const double *returns = check->fallback_returns;
+    double values[MAX_VALUE_COUNT], sum = 0;
+    memcpy(values, check->returns, check->episode_count * sizeof(double));
+    memcpy(values + check->episode_count, returns, check->pair_count * sizeof(double));
+    inlier_summary inliers = summarize_inliers(values, check->episode_count + check->pair_count);
+    for (uint32_t i = 0; i < check->pair_count; i++) {
+        if (fabs(returns[i] - inliers.median) > inliers.max_deviation) return compute_median(returns, check->pair_count);
+        sum += returns[i];
+    }
+    return sum / check->pair_count;
+}
+
 /* Every pair counts, because a policy's gain or harm may lie in a few episodes. */
 static void end_trial(fg_return_check *check) {
     check->is_refused = check->policy_advantage < 0;
     if (check->is_refused) check->remaining_count = REFUSAL_EPISODE_COUNT + TRIAL_EPISODE_COUNT;
     if (check->is_refused || !check->keeps_reference) {
-        check->episode_count = check->delay_count = 0;
         check->has_min_mean = !check->is_refused;
-        if (check->has_min_mean) check->min_mean = summarize_inliers(check->fallback_returns, check->pair_count).mean;
+        if (check->has_min_mean) check->min_mean = estimate_fallback_mean(check);
+        check->episode_count = check->delay_count = 0;
     }
     check->pair_count = 0;
     /* Without a complete pair of unequal returns, a refusal continues. */

@@ -152,12 +152,18 @@ class ReturnCheck:
         if self._is_refused:
             self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
         if self._is_refused or not self._keeps_reference:
+            self._min_mean = -math.inf if self._is_refused else self._estimate_fallback_mean()
             self._returns.clear()
             self._delay_count = 0
-            self._min_mean = (
-                -math.inf if self._is_refused else _summarize_inliers(self._fallback_returns).mean
-            )
         # Without a complete pair of unequal returns, a refusal continues.
         self._policy_advantage = -sys.float_info.min if self._is_refused else 0.0
         self._fallback_returns, self._pair_margin = [], 0.0
         self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
+
+    def _estimate_fallback_mean(self) -> float:
+        """Return the trial's median if it has an outlier, which would otherwise prevent the next trial."""
+        returns = self._fallback_returns
+        inliers = _summarize_inliers([*self._returns, *returns])
+        if any(abs(value - inliers.median) > inliers.max_deviation for value in returns):
+            return statistics.median(returns)
+        return sum(returns) / len(returns)
