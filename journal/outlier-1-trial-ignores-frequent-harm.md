@@ -34,6 +34,8 @@ The table has the share of episodes in which the policy acted, for `Actor` with 
 | Sparse reward, 10% missing, where 0.6.0 has no check | 0.99 | 0.81 | 0.98 | 0.88 |
 | The fallback has a rare cost, and a small seasonal drop starts the trial | Not run | 0.88 | Not run | 0.81 |
 
+The script of [field-11](field-11-stale-imputed-rewards.md) still gives 23 days for every seed. 93ea693 has 196 for two of four.
+
 **Test.** `test_policy_that_harms_on_three_days_a_week_is_refused` and `test_trial_with_equal_returns_does_not_end_a_refusal` in tests/agent/test_return_check.py.
 
 **Cost.** One wrong reward can decide one trial again, which costs 32 episodes. In the last row, the first real cost looks like a wrong reward, and causes a further trial.

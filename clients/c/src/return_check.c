@@ -49,8 +49,8 @@ static inlier_summary summarize_inliers(const double *values, uint32_t count) {
     for (uint32_t i = 0; i < count; i++) insert_sorted(buffer, i, fabs(values[i] - median));
     double scale = fabs(median) + buffer[count - 1 - (count + 1) / 4];
     double max_deviation = scale > 0 ? IMPLAUSIBLE_RATIO * scale : (double)INFINITY;
-    if (count >= MIN_EPISODE_COUNT && buffer[count - 2] > 0)
-        max_deviation = fmin(max_deviation, ISOLATED_RATIO * buffer[count - 2]);
+    double isolated_deviation = count >= MIN_EPISODE_COUNT ? ISOLATED_RATIO * buffer[count - 2] : 0;
+    if (isolated_deviation > 0 && isolated_deviation < max_deviation) max_deviation = isolated_deviation;
     uint32_t inlier_count = 0;
     for (uint32_t i = 0; i < count; i++)
         if (fabs(values[i] - median) <= max_deviation) buffer[inlier_count++] = values[i] - median;
