@@ -28,3 +28,7 @@ If every majority has a disk as slow as in the last row, requests and commands a
 
 **Under CPU starvation.** With this fix and that of quorum-5, `experiments/starved_cluster.py` committed 14 and 15 of 20 rounds beside 12 busy loops, and 8 and 6 beside 24, on etcd 3.5 and a loaded machine.
 No supervisor transferred the leadership or restarted a process.
+
+**All disks slow.** Release 0.6.0 behaves alike. With the default election timeout and 30 s of delay on every replica's syncs, each of two polled gateways served in 3 or 4 of 56 polls at 0.8 s in both
+releases, and at 0.4 s in 4 of 55 (0.6.0) and 7 of 55 (one trial each). `rollout set 0` committed only after the delay had ended. No promise is broken: the refusals are explicit, no majority is healthy,
+and both releases require a sync within 50 ms (`docs/deployment.md`).

@@ -27,6 +27,7 @@ def run_in_private_network(test):
         node_id = os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)")
         command = ["unshare", "--map-root-user", "--mount", "--net", "sh", "-c", script, "sh", sys.executable]
         command += ["-m", "pytest", "-m", "", f"--basetemp={hosts_path.with_name('inner')}", node_id]
+        command += ["--runxfail"]  # The outer run evaluates an xfail mark.
         assert subprocess.run(command, env={**os.environ, _HOSTS_VARIABLE: str(hosts_path)}).returncode == 0
 
     return run_test

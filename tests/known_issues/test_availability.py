@@ -9,6 +9,9 @@ import pytest
 from experiments.starved_cluster import JOB, count_rounds
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.storage.archive import Archive
+from tests.cluster.harness import StorageCluster, wait_until
+from tests.cluster.private_network import run_in_private_network
+from tests.cluster.test_slow_backlog import C, restart_with_backlog
 
 ROOT = Path(__file__).parents[2]
 
@@ -34,3 +37,11 @@ def test_version_follows_each_of_six_restarts_within_30_seconds():
     command = [sys.executable, ROOT / "experiments/restart_cluster.py", "1,6,11,16,21,26"]
     trials = map(json.loads, subprocess.check_output(command).splitlines())
     assert [trial["first_version_seconds"] <= 30 for trial in trials] == [True] * 6
+
+
+@pytest.mark.xfail(strict=True, reason="quorum-6: etcd's leader fills the link with copies")
+@run_in_private_network
+def test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog(tmp_path):
+    with StorageCluster(tmp_path / "cluster") as cluster:
+        restart_with_backlog(cluster)
+        wait_until(lambda: (report := cluster.fetch_reports().get(C)) and report.is_verified_voter, 20)

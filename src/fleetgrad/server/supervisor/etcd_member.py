@@ -61,6 +61,7 @@ from fleetgrad.server.supervisor.watchdog import (
     ConnectionWatchdog,
     HangWatchdog,
     LogWatchdog,
+    TransferMeter,
     Watchdog,
 )
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
@@ -122,6 +123,7 @@ class EtcdMember:
         self._watchdog = Watchdog()
         self._hang_watchdog = HangWatchdog()
         self._log_watchdog = LogWatchdog()
+        self._transfer_meter = TransferMeter()
         self._wait_meter = CpuWaitMeter()
         self._archive_watchdog = ArchiveWatchdog()
         self._connection_watchdog = ConnectionWatchdog(
@@ -382,7 +384,11 @@ class EtcdMember:
             self._mark_stopped()
 
     async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
-        if self._watchdog.detect_stall(self.report, self._can_be_replaced(peers), self._catch_up_index):
+        pid = self._process.get_report().pid
+        is_receiving = self._transfer_meter.detect_transfer(pid) if pid else False
+        if self._watchdog.detect_stall(
+            self.report, self._can_be_replaced(peers), self._catch_up_index, is_receiving
+        ):
             logger.warning("stopping etcd: it has not joined the others' service in time")
             self._watchdog.record_stall(self.report, await self._probe_peer_port())
             await self._stop_process()

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Sequence
 
+import psutil
 from msgspec.structs import replace
 
 from fleetgrad.server.archiver.client import ArchiveStatus
@@ -12,6 +13,10 @@ from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 _FAILURE_WINDOW_SECONDS = 300.0
 _MAX_FAILURE_COUNT = 2
 _STALL_TIMEOUT_SECONDS = 15.0
+_MIN_TRANSFER_BYTES = 500_000
+"""Within `_STALL_TIMEOUT_SECONDS`. Heartbeats and probes alone stay far below it."""
+_MAX_TRANSFER_TIMEOUT_COUNT = 20
+"""A transfer that advances no commit index defers a restart for at most this many stall timeouts."""
 _MAX_PROBE_INTERVAL_SECONDS = 5.0
 """A longer interval means that the supervisor itself was paused, so etcd is not to blame."""
 _MAX_ARCHIVE_DELAY_SECONDS = 3.0
@@ -157,6 +162,33 @@ class HangWatchdog:
         )
 
 
+class TransferMeter:
+    """Notices that etcd receives more than heartbeats.
+
+    Until a returning member acknowledges its first message of up to 1 MB, the leader queues a copy for
+    each heartbeat response. On a slow link, the commit index then stays unchanged for minutes.
+    """
+
+    def __init__(self) -> None:
+        self._pid, self._start_bytes = 0, 0
+        self._start_time = self._transfer_time = -float("inf")
+
+    def detect_transfer(self, pid: int) -> bool:
+        """Return whether process `pid` has recently read `_MIN_TRANSFER_BYTES`."""
+        try:
+            read_bytes = psutil.Process(pid).io_counters().read_chars
+        except psutil.Error:
+            return False
+        now = time.monotonic()
+        if pid != self._pid:
+            self._pid, self._start_time, self._transfer_time = pid, -float("inf"), -float("inf")
+        if now - self._start_time > _STALL_TIMEOUT_SECONDS:
+            self._start_time, self._start_bytes = now, read_bytes
+        elif read_bytes - self._start_bytes >= _MIN_TRANSFER_BYTES:
+            self._start_time, self._start_bytes, self._transfer_time = now, read_bytes, now
+        return now - self._transfer_time <= _STALL_TIMEOUT_SECONDS
+
+
 class Watchdog:
     def __init__(self) -> None:
         self._failure_times: list[float] = []
@@ -180,10 +212,13 @@ class Watchdog:
         if self._stall_start:
             self._stall_start = self._stall_start[0] + seconds, self._stall_start[1]
 
-    def detect_stall(self, own: ReplicaReport, peers_can_serve: bool, catch_up_index: int = 0) -> bool:
+    def detect_stall(
+        self, own: ReplicaReport, peers_can_serve: bool, catch_up_index: int = 0, is_receiving: bool = False
+    ) -> bool:
         """Return whether the member has stayed out of service for too long while the others are in it.
 
         Progress towards `catch_up_index` restarts the timeout: etcd serves only after its whole backlog.
+        Below that index, the timeout is longer while `is_receiving` is true.
         """
         if own.is_verified_voter:
             self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
@@ -196,7 +231,8 @@ class Watchdog:
         commit_index = _get_commit_index(own)
         if self._stall_start is None or self._stall_start[1] < min(commit_index, catch_up_index):
             self._stall_start = time.monotonic(), commit_index
-        return time.monotonic() - self._stall_start[0] > self._stall_timeout_seconds
+        timeout_count = _MAX_TRANSFER_TIMEOUT_COUNT if is_receiving and commit_index < catch_up_index else 1
+        return time.monotonic() - self._stall_start[0] > timeout_count * self._stall_timeout_seconds
 
     def record_stall(self, own: ReplicaReport, is_responsive: bool) -> None:
         """Count a stall against the disk, unless a partition or a slow snapshot transfer explains it."""

@@ -1,0 +1,83 @@
+"""A replica that receives its backlog over a link of limited bandwidth keeps its etcd running."""
+
+import subprocess
+from types import SimpleNamespace
+
+import psutil
+import pytest
+
+from fleetgrad.server.supervisor import watchdog
+from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
+from tests.cluster.harness import StorageCluster
+from tests.cluster.private_network import run_in_private_network
+from tests.cluster.test_hung_disk import move_leadership
+from tests.cluster.test_membership import A, B, C
+
+
+@pytest.mark.parametrize(
+    ("get_read_bytes", "catch_up_index", "expected_restart_time"),
+    [
+        pytest.param(lambda t: 10_000 * t, 60, 16, id="only heartbeats and probes"),
+        pytest.param(lambda t: 250_000 * min(t, 100), 60, 116, id="the transfer stalls"),
+        pytest.param(lambda t: 250_000 * t, 60, 301, id="the transfer never advances the commit index"),
+        pytest.param(lambda t: 250_000 * t, 7, 16, id="no backlog"),
+    ],
+)
+def test_transfer_defers_a_restart_only_within_limits(
+    monkeypatch, get_read_bytes, catch_up_index, expected_restart_time
+):
+    now, meter, stall_watchdog = 0, watchdog.TransferMeter(), watchdog.Watchdog()
+    process = SimpleNamespace(io_counters=lambda: SimpleNamespace(read_chars=get_read_bytes(now)))
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(psutil, "Process", lambda pid: process)
+    report = ReplicaReport(A, None, SimpleNamespace(commit_index=7), etcd_role=EtcdRole.DISCONNECTED)
+    while now < 1000 and not stall_watchdog.detect_stall(
+        report, True, catch_up_index, meter.detect_transfer(pid=1)
+    ):
+        now += 1
+    assert now == expected_restart_time
+
+
+def limit_new_connections(source_port, destination_port, bytes_per_second):
+    """Limit loopback traffic to `destination_port`, and from `source_port` on new connections."""
+    connections = psutil.net_connections("tcp")
+    exempt_ports = [c.raddr.port for c in connections if c.raddr and c.laddr.port == source_port]
+    selector = "filter add dev lo parent 1: protocol ip"
+    commands = [
+        "qdisc add dev lo root handle 1: htb",
+        f"class add dev lo parent 1: classid 1:1 htb rate {bytes_per_second}bps quantum 1500",
+        f"qdisc add dev lo parent 1:1 bfifo limit {bytes_per_second // 5}",
+        *(f"{selector} priority 1 u32 match ip dport {exempt} 0xffff flowid 1:0" for exempt in exempt_ports),
+        f"{selector} priority 2 u32 match ip sport {source_port} 0xffff flowid 1:1",
+        f"{selector} priority 2 u32 match ip dport {destination_port} 0xffff flowid 1:1",
+    ]
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+def restart_with_backlog(cluster):
+    """Start replica C with a backlog of 3 MB, which its link carries in 4 s."""
+    move_leadership(cluster, A)
+    cluster.kill_replicas(C)
+    cluster.commit_entries(60, [A, B], size=50_000)
+    # The leader sends on streams that the member opens, and in requests of its own.
+    ports = [cluster.configs[name].address.etcd_peer_port for name in (A, C)]
+    limit_new_connections(*ports, bytes_per_second=800_000)
+    cluster.start_replica(C)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+@run_in_private_network
+def test_etcd_is_not_restarted_while_copies_of_its_first_message_fill_the_link(tmp_path):
+    with StorageCluster(tmp_path / "cluster") as cluster:
+        member_id = cluster.get_member_id(C)
+        restart_with_backlog(cluster)
+
+        def get_start_count(report):
+            return report.processes["etcd"].start_count if "etcd" in report.processes else 0
+
+        report = cluster.wait_for_report(C, lambda r: r.is_verified_voter or get_start_count(r) > 1)
+        assert get_start_count(report) == 1
+        cluster.assert_recovered()
+        assert cluster.get_member_id(C) == member_id
