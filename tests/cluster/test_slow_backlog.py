@@ -8,7 +8,7 @@ import pytest
 
 from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
-from tests.cluster.harness import StorageCluster
+from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.private_network import run_in_private_network
 from tests.cluster.test_hung_disk import move_leadership
 from tests.cluster.test_membership import A, B, C
@@ -74,10 +74,11 @@ def test_etcd_is_not_restarted_while_copies_of_its_first_message_fill_the_link(t
         member_id = cluster.get_member_id(C)
         restart_with_backlog(cluster)
 
-        def get_start_count(report):
-            return report.processes["etcd"].start_count if "etcd" in report.processes else 0
+        def fetch_final_start_count():
+            report = cluster.fetch_reports().get(C)
+            start_count = report.processes["etcd"].start_count if report and "etcd" in report.processes else 0
+            return start_count if start_count > 1 or (report and report.is_verified_voter) else 0
 
-        report = cluster.wait_for_report(C, lambda r: r.is_verified_voter or get_start_count(r) > 1)
-        assert get_start_count(report) == 1
+        assert wait_until(fetch_final_start_count, timeout_seconds=240) == 1
         cluster.assert_recovered()
         assert cluster.get_member_id(C) == member_id
