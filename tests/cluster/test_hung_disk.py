@@ -1,6 +1,7 @@
 """A member whose syncs hang keeps reporting its last role."""
 
 import contextlib
+import signal
 from types import SimpleNamespace
 
 import pytest
@@ -86,3 +87,18 @@ def test_etcd_that_answers_but_stores_no_entry_is_restarted(cluster):
     cluster.wait_for_report(A, lambda report: report.processes["etcd"].start_count == 2)
     cluster.assert_recovered()
     assert cluster.get_member_id(A) == member_id
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_etcd_that_crashes_again_just_after_the_disk_of_a_peer_hangs_is_restarted(cluster):
+    cluster.signal_process(B, "etcd", signal.SIGABRT)
+    cluster.wait_for_report(B, lambda r: r.processes["etcd"].start_count == 2 and r.is_verified_voter)
+    move_leadership(cluster, A)
+    member_id = cluster.get_member_id(B)
+    with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
+        cluster.commit_entries(1, [A])
+        cluster.signal_process(B, "etcd", signal.SIGABRT)
+        cluster.commit_entries(5, [B], timeout_seconds=40)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) == member_id

@@ -15,44 +15,49 @@ from tests.cluster.test_membership import A, B, C
 
 
 @pytest.mark.parametrize(
-    ("get_read_bytes", "catch_up_index", "expected_restart_time"),
+    ("get_read_bytes", "expected_restart_time"),
     [
-        pytest.param(lambda t: 10_000 * t, 60, 16, id="only heartbeats and probes"),
-        pytest.param(lambda t: 250_000 * min(t, 100), 60, 116, id="the transfer stalls"),
-        pytest.param(lambda t: 250_000 * t, 60, 301, id="the transfer never advances the commit index"),
-        pytest.param(lambda t: 250_000 * t, 7, 16, id="no backlog"),
+        pytest.param(lambda t: 4_000 * t, 16, id="only heartbeats and probes"),
+        pytest.param(lambda t: 250_000 * min(t, 100), 116, id="the transfer stalls"),
+        pytest.param(lambda t: 250_000 * t, 301, id="the transfer never advances the commit index"),
+        pytest.param(lambda t: 25_000 * t, 301, id="a link of 25 KB/s"),
     ],
 )
-def test_transfer_defers_a_restart_only_within_limits(
-    monkeypatch, get_read_bytes, catch_up_index, expected_restart_time
-):
+def test_transfer_defers_a_restart_only_within_limits(monkeypatch, get_read_bytes, expected_restart_time):
     now, meter, stall_watchdog = 0, watchdog.TransferMeter(), watchdog.Watchdog()
     process = SimpleNamespace(io_counters=lambda: SimpleNamespace(read_chars=get_read_bytes(now)))
     monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
     monkeypatch.setattr(psutil, "Process", lambda pid: process)
     report = ReplicaReport(A, None, SimpleNamespace(commit_index=7), etcd_role=EtcdRole.DISCONNECTED)
     while now < 1000 and not stall_watchdog.detect_stall(
-        report, True, catch_up_index, meter.detect_transfer(pid=1)
+        report, True, is_receiving=meter.detect_transfer(pid=1)
     ):
         now += 1
     assert now == expected_restart_time
+
+
+def limit_bandwidth(bytes_per_second, filters):
+    """Limit the loopback traffic that the tc `filters` assign to class 1:1."""
+    commands = [
+        "qdisc add dev lo root handle 1: htb",
+        f"class add dev lo parent 1: classid 1:1 htb rate {bytes_per_second}bps quantum 1500",
+        f"qdisc add dev lo parent 1:1 bfifo limit {max(bytes_per_second // 5, 20_000)}",
+        *(f"filter add dev lo parent 1: protocol ip {text}" for text in filters),
+    ]
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
 def limit_new_connections(source_port, destination_port, bytes_per_second):
     """Limit loopback traffic to `destination_port`, and from `source_port` on new connections."""
     connections = psutil.net_connections("tcp")
     exempt_ports = [c.raddr.port for c in connections if c.raddr and c.laddr.port == source_port]
-    selector = "filter add dev lo parent 1: protocol ip"
-    commands = [
-        "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:1 htb rate {bytes_per_second}bps quantum 1500",
-        f"qdisc add dev lo parent 1:1 bfifo limit {bytes_per_second // 5}",
-        *(f"{selector} priority 1 u32 match ip dport {exempt} 0xffff flowid 1:0" for exempt in exempt_ports),
-        f"{selector} priority 2 u32 match ip sport {source_port} 0xffff flowid 1:1",
-        f"{selector} priority 2 u32 match ip dport {destination_port} 0xffff flowid 1:1",
+    filters = [
+        *(f"priority 1 u32 match ip dport {port} 0xffff flowid 1:0" for port in exempt_ports),
+        f"priority 2 u32 match ip sport {source_port} 0xffff flowid 1:1",
+        f"priority 2 u32 match ip dport {destination_port} 0xffff flowid 1:1",
     ]
-    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+    limit_bandwidth(bytes_per_second, filters)
 
 
 def restart_with_backlog(cluster):
@@ -82,3 +87,23 @@ def test_etcd_is_not_restarted_while_copies_of_its_first_message_fill_the_link(t
         assert wait_until(fetch_final_start_count, timeout_seconds=240) == 1
         cluster.assert_recovered()
         assert cluster.get_member_id(C) == member_id
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+@run_in_private_network
+def test_follower_is_not_restarted_while_a_large_entry_arrives(tmp_path):
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+    with StorageCluster(tmp_path / "cluster") as cluster:
+        move_leadership(cluster, A)
+        # Only large packets are limited, so that heartbeats pass as under fair queueing.
+        port, pid = cluster.configs[A].address.etcd_peer_port, cluster.list_processes(C)["etcd"].pid
+        ports = [
+            c.laddr.port for c in psutil.Process(pid).net_connections() if c.raddr and c.raddr.port == port
+        ]
+        selector = "priority 1 u32 match u16 0x400 0x400 at 2 match ip dport"
+        limit_bandwidth(25_000, [f"{selector} {stream_port} 0xffff flowid 1:1" for stream_port in ports])
+        cluster.commit_entries(1, [A], size=750_000)
+        cluster.wait_for_report(C, lambda report: not report.has_quorum)
+        cluster.assert_recovered()
+        assert cluster.list_processes(C)["etcd"].pid == pid

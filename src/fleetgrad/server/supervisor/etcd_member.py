@@ -63,6 +63,7 @@ from fleetgrad.server.supervisor.watchdog import (
     LogWatchdog,
     TransferMeter,
     Watchdog,
+    get_commit_index,
 )
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import (
@@ -224,7 +225,7 @@ class EtcdMember:
         was_running = self._process.is_running
         await self._update_marker(peers)
         await self._kill_if_hung(status, peers)
-        await self._stop_if_stalled(peers)
+        await self._stop_if_stalled(status, peers)
         self._set_peer_timeouts()
         is_blocked = await self._is_blocked(status)
         if self._process.is_running and await self._needs_new_connections(is_blocked, peers):
@@ -240,7 +241,7 @@ class EtcdMember:
                 detail += f"; replicas={foreign_names} have data of another cluster (docs/recovery.md)"
             return ReplicaState.WAITING, detail
         if self.report.etcd_role is not _get_role(status):
-            return ReplicaState.NO_QUORUM, "etcd reports a leader, but stores no new entry; check its disk"
+            return ReplicaState.NO_QUORUM, "etcd has a leader, but stores no entry; check its disk and links"
         if status is None or is_blocked:
             return ReplicaState.NO_QUORUM, self._hang_watchdog.describe_silence()
         voter_count_problem = "" if status.is_learner else await self._verifier.check_voter_count()
@@ -347,7 +348,13 @@ class EtcdMember:
         if not self._can_be_replaced(peers):
             return ""
         if self._watchdog.fails_repeatedly and not self._process.is_running:
-            return "" if await self._find_external_fault(peers) else "etcd exits or hangs repeatedly"
+            if await self._find_external_fault(peers):
+                return ""
+            try:  # A peer whose disk has just hung still reports its role.
+                await self._connect_to_quorum(peers).confirm_revision(_SLOW_WRITE_TIMEOUT_SECONDS)
+            except EtcdError:
+                return ""
+            return "etcd exits or hangs repeatedly"
         return "etcd's database is damaged" if self._verifier.state is DatabaseState.DAMAGED else ""
 
     async def _find_external_fault(self, peers: Sequence[ReplicaReport]) -> str:
@@ -383,9 +390,12 @@ class EtcdMember:
             await self._process.stop(timeout_seconds=0)
             self._mark_stopped()
 
-    async def _stop_if_stalled(self, peers: Sequence[ReplicaReport]) -> None:
+    async def _stop_if_stalled(self, status: MemberStatus | None, peers: Sequence[ReplicaReport]) -> None:
         pid = self._process.get_report().pid
-        is_receiving = self._transfer_meter.detect_transfer(pid) if pid else False
+        has_backlog = self.report.etcd_role is not _get_role(status) or (  # `LogWatchdog` changed the role
+            get_commit_index(self.report) < self._catch_up_index
+        )
+        is_receiving = self._transfer_meter.detect_transfer(pid) and has_backlog if pid else False
         if self._watchdog.detect_stall(
             self.report, self._can_be_replaced(peers), self._catch_up_index, is_receiving
         ):

@@ -13,8 +13,8 @@ from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 _FAILURE_WINDOW_SECONDS = 300.0
 _MAX_FAILURE_COUNT = 2
 _STALL_TIMEOUT_SECONDS = 15.0
-_MIN_TRANSFER_BYTES = 500_000
-"""Within `_STALL_TIMEOUT_SECONDS`. Heartbeats and probes alone stay far below it."""
+_MIN_TRANSFER_BYTES = 150_000
+"""Within `_STALL_TIMEOUT_SECONDS`. Heartbeats and probes alone stay below it."""
 _MAX_TRANSFER_TIMEOUT_COUNT = 20
 """A transfer that advances no commit index defers a restart for at most this many stall timeouts."""
 _MAX_PROBE_INTERVAL_SECONDS = 5.0
@@ -28,7 +28,7 @@ _MAX_RETRANSMISSION_SECONDS = 120.0
 """Linux's limit on the retransmission timeout of TCP."""
 
 
-def _get_commit_index(report: ReplicaReport) -> int:
+def get_commit_index(report: ReplicaReport) -> int:
     return report.position.commit_index if report.position else 0
 
 
@@ -218,7 +218,7 @@ class Watchdog:
         """Return whether the member has stayed out of service for too long while the others are in it.
 
         Progress towards `catch_up_index` restarts the timeout: etcd serves only after its whole backlog.
-        Below that index, the timeout is longer while `is_receiving` is true.
+        The timeout is longer while `is_receiving` is true.
         """
         if own.is_verified_voter:
             self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
@@ -228,16 +228,16 @@ class Watchdog:
         if not (is_stalled and peers_can_serve):
             self._stall_start = None
             return False
-        commit_index = _get_commit_index(own)
+        commit_index = get_commit_index(own)
         if self._stall_start is None or self._stall_start[1] < min(commit_index, catch_up_index):
             self._stall_start = time.monotonic(), commit_index
-        timeout_count = _MAX_TRANSFER_TIMEOUT_COUNT if is_receiving and commit_index < catch_up_index else 1
+        timeout_count = _MAX_TRANSFER_TIMEOUT_COUNT if is_receiving else 1
         return time.monotonic() - self._stall_start[0] > timeout_count * self._stall_timeout_seconds
 
     def record_stall(self, own: ReplicaReport, is_responsive: bool) -> None:
         """Count a stall against the disk, unless a partition or a slow snapshot transfer explains it."""
         assert self._stall_start is not None
-        if is_responsive and _get_commit_index(own) == self._stall_start[1]:
+        if is_responsive and get_commit_index(own) == self._stall_start[1]:
             self._stall_timeout_seconds *= 2
         else:
             self.record_failure()
