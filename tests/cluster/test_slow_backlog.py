@@ -36,6 +36,11 @@ def test_transfer_defers_a_restart_only_within_limits(monkeypatch, get_read_byte
     assert now == expected_restart_time
 
 
+def limit_packet_size():
+    """It applies to later connections."""
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
+
+
 def limit_bandwidth(bytes_per_second, filters):
     """Limit the loopback traffic that the tc `filters` assign to class 1:1."""
     commands = [
@@ -44,7 +49,6 @@ def limit_bandwidth(bytes_per_second, filters):
         f"qdisc add dev lo parent 1:1 bfifo limit {max(bytes_per_second // 5, 20_000)}",
         *(f"filter add dev lo parent 1: protocol ip {text}" for text in filters),
     ]
-    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
@@ -57,6 +61,7 @@ def limit_new_connections(source_port, destination_port, bytes_per_second):
         f"priority 2 u32 match ip sport {source_port} 0xffff flowid 1:1",
         f"priority 2 u32 match ip dport {destination_port} 0xffff flowid 1:1",
     ]
+    limit_packet_size()
     limit_bandwidth(bytes_per_second, filters)
 
 
@@ -93,7 +98,7 @@ def test_etcd_is_not_restarted_while_copies_of_its_first_message_fill_the_link(t
 @pytest.mark.fault
 @run_in_private_network
 def test_follower_is_not_restarted_while_a_large_entry_arrives(tmp_path):
-    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+    limit_packet_size()
     with StorageCluster(tmp_path / "cluster") as cluster:
         move_leadership(cluster, A)
         # Only large packets are limited, so that heartbeats pass as under fair queueing.
@@ -104,6 +109,6 @@ def test_follower_is_not_restarted_while_a_large_entry_arrives(tmp_path):
         selector = "priority 1 u32 match u16 0x400 0x400 at 2 match ip dport"
         limit_bandwidth(25_000, [f"{selector} {stream_port} 0xffff flowid 1:1" for stream_port in ports])
         cluster.commit_entries(1, [A], size=750_000)
-        cluster.wait_for_report(C, lambda report: not report.has_quorum)
+        cluster.wait_for_report(C, lambda r: r.archive and r.archive.head_index == len(cluster.committed))
         cluster.assert_recovered()
         assert cluster.list_processes(C)["etcd"].pid == pid
