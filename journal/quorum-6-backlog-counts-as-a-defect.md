@@ -9,7 +9,8 @@ directory and rejoined 2 and 5 times, and it served after about 200 s. The link 
 The commit index alone does not show progress: in one trial it stood still for 95 s while etcd read 32 MB. That fits Raft's probe state, in which the leader repeats its first message,
 of up to 1 MB, for every heartbeat response until it is acknowledged. The messages themselves were not decoded.
 
-**Fix.** Growth of the commit index restarts the timeout, until it reaches the index that was known at etcd's start. Below that index, the timeout is 20 times as long while etcd reads 150 KB in 15 s.
+**Fix.** Growth of the commit index restarts the timeout, until it reaches the index that was known at etcd's start. Below that index, the timeout is 20 times as long while etcd's peer connections receive 150 KB in 15 s.
+Counting all of the process's reads failed: local clients alone exceeded that rate, so an etcd with hung syncs was not restarted. The following trials still counted all reads.
 
 **What stays open.** The replica is not reliably back sooner. With a threshold of 500 KB, three trials of the tester's script served after 71, 165 and 194 s; a fourth, on overloaded cores, had not served when it was cut off at 180 s.
 No directory was deleted. The two slow trials had one restart, after the known backlog had been stored, and served about 4 s later. etcd has no option for the size of that message.

@@ -10,4 +10,4 @@
 
 **Test.** `test_follower_is_not_restarted_while_a_large_entry_arrives` in `tests/cluster/test_slow_backlog.py`.
 
-**Cost.** An etcd with a hung disk that still reads 10 KB/s, also from local clients, is restarted after up to 5 minutes instead of 15 s. It loses its role after 5 s, as before. Below 10 KB/s, a transfer still counts as a stall.
+**Cost.** An etcd with a hung disk that still receives 10 KB/s from its peers is restarted after up to 5 minutes instead of 15 s. It loses its role after 5 s, as before. Below 10 KB/s, a transfer still counts as a stall.

@@ -25,12 +25,10 @@ from tests.cluster.test_membership import A, B, C
 )
 def test_transfer_defers_a_restart_only_within_limits(monkeypatch, get_read_bytes, expected_restart_time):
     now, meter, stall_watchdog = 0, watchdog.TransferMeter(), watchdog.Watchdog()
-    process = SimpleNamespace(io_counters=lambda: SimpleNamespace(read_chars=get_read_bytes(now)))
     monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
-    monkeypatch.setattr(psutil, "Process", lambda pid: process)
     report = ReplicaReport(A, None, SimpleNamespace(commit_index=7), etcd_role=EtcdRole.DISCONNECTED)
     while now < 1000 and not stall_watchdog.detect_stall(
-        report, True, is_receiving=meter.detect_transfer(pid=1)
+        report, True, is_receiving=meter.detect_transfer({1: get_read_bytes(now)})
     ):
         now += 1
     assert now == expected_restart_time
@@ -107,7 +105,7 @@ def test_follower_is_not_restarted_while_a_large_entry_arrives(tmp_path):
             c.laddr.port for c in psutil.Process(pid).net_connections() if c.raddr and c.raddr.port == port
         ]
         selector = "priority 1 u32 match u16 0x400 0x400 at 2 match ip dport"
-        limit_bandwidth(25_000, [f"{selector} {stream_port} 0xffff flowid 1:1" for stream_port in ports])
+        limit_bandwidth(15_000, [f"{selector} {stream_port} 0xffff flowid 1:1" for stream_port in ports])
         cluster.commit_entries(1, [A], size=750_000)
         cluster.wait_for_report(C, lambda r: r.archive and r.archive.head_index == len(cluster.committed))
         cluster.assert_recovered()

@@ -54,7 +54,11 @@ from fleetgrad.server.supervisor.reports import (
     fetch_timed_reports,
 )
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
-from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit, set_connection_timeouts
+from fleetgrad.server.supervisor.tcp_reset import (
+    count_received_bytes,
+    reset_connections_at_exit,
+    set_connection_timeouts,
+)
 from fleetgrad.server.supervisor.verification import DatabaseVerifier, find_log_loss
 from fleetgrad.server.supervisor.watchdog import (
     ArchiveWatchdog,
@@ -119,6 +123,7 @@ class EtcdMember:
         self._marker_save_time = -float("inf")
         self._verifier = DatabaseVerifier(config, session, self._etcd)
         self._peer_url = config.format_local_url(config.address.etcd_peer_port)
+        self._peer_ports = {replica.etcd_peer_port for replica in config.replicas}
         self._non_voter_detector = NonVoterDetector(session, self._peer_url)
         self._rejoiner = Rejoiner(config)
         self._watchdog = Watchdog()
@@ -262,9 +267,8 @@ class EtcdMember:
     def _set_peer_timeouts(self) -> None:
         """etcd then dials throughout a partition, and is connected as soon as it ends."""
         if pid := self._process.get_report().pid:
-            ports = {replica.etcd_peer_port for replica in self._config.replicas}
             set_connection_timeouts(
-                pid, ports, max(_MIN_PEER_TIMEOUT_MS, 2 * self._config.election_timeout_ms)
+                pid, self._peer_ports, max(_MIN_PEER_TIMEOUT_MS, 2 * self._config.election_timeout_ms)
             )
 
     async def _is_blocked(self, status: MemberStatus | None) -> bool:
@@ -395,7 +399,8 @@ class EtcdMember:
         has_backlog = self.report.etcd_role is not _get_role(status) or (  # `LogWatchdog` changed the role
             get_commit_index(self.report) < self._catch_up_index
         )
-        is_receiving = self._transfer_meter.detect_transfer(pid) and has_backlog if pid else False
+        byte_counts = count_received_bytes(pid, self._peer_ports) if pid else {}
+        is_receiving = self._transfer_meter.detect_transfer(byte_counts) and has_backlog
         if self._watchdog.detect_stall(
             self.report, self._can_be_replaced(peers), self._catch_up_index, is_receiving
         ):

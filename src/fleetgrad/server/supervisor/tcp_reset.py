@@ -19,6 +19,8 @@ from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 _PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 """System calls of Linux 5.6. Some builds of Python wrap the first, and none the second."""
 _LINGER_WITHOUT_TIMEOUT = struct.pack("ii", 1, 0)
+_BYTES_RECEIVED = struct.Struct("128xQ")
+"""The field `tcpi_bytes_received` of Linux's `tcp_info`."""
 _KEEPALIVE_SECONDS = 1
 _POOL_IDLE_SECONDS = 5
 
@@ -62,6 +64,21 @@ def reset_connections_at_exit(pid: int) -> None:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_WITHOUT_TIMEOUT)
 
 
+def _uses_port(connection: socket.socket, ports: Collection[int]) -> bool:
+    return connection.getpeername()[1] in ports or connection.getsockname()[1] in ports
+
+
+def count_received_bytes(pid: int, ports: Collection[int]) -> dict[int, int]:
+    """Return the bytes that each connection from or to `ports` has received, by its socket's inode."""
+    byte_counts = {}
+    for connection in _iterate_connections(pid):
+        with contextlib.suppress(OSError):  # It listens, or is not connected.
+            if _uses_port(connection, ports):
+                info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_RECEIVED.size)
+                byte_counts[os.fstat(connection.fileno()).st_ino] = _BYTES_RECEIVED.unpack(info)[0]
+    return byte_counts
+
+
 def set_connection_timeouts(pid: int, ports: Collection[int], timeout_ms: int) -> None:
     """Make the kernel end each connection from or to `ports` once its other host is silent for `timeout_ms`.
 
@@ -69,7 +86,7 @@ def set_connection_timeouts(pid: int, ports: Collection[int], timeout_ms: int) -
     """
     for connection in _iterate_connections(pid):
         with contextlib.suppress(OSError):  # It listens, or is not connected.
-            if connection.getpeername()[1] in ports or connection.getsockname()[1] in ports:
+            if _uses_port(connection, ports):
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
                 connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
                 for option in (socket.TCP_KEEPINTVL, socket.TCP_KEEPIDLE):

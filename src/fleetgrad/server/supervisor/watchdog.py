@@ -1,9 +1,8 @@
 """Noticing that an etcd member crashes repeatedly or makes no progress, or that the archive makes none."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
-import psutil
 from msgspec.structs import replace
 
 from fleetgrad.server.archiver.client import ArchiveStatus
@@ -170,22 +169,19 @@ class TransferMeter:
     """
 
     def __init__(self) -> None:
-        self._pid, self._start_bytes = 0, 0
-        self._start_time = self._transfer_time = -float("inf")
+        self._byte_counts: Mapping[int, int] = {}
+        self._window_bytes = 0
+        self._window_start_time = self._transfer_time = -float("inf")
 
-    def detect_transfer(self, pid: int) -> bool:
-        """Return whether process `pid` has recently read `_MIN_TRANSFER_BYTES`."""
-        try:
-            read_bytes = psutil.Process(pid).io_counters().read_chars
-        except psutil.Error:
-            return False
+    def detect_transfer(self, byte_counts: Mapping[int, int]) -> bool:
+        """Return whether `byte_counts`, by peer connection, recently grew by `_MIN_TRANSFER_BYTES`."""
         now = time.monotonic()
-        if pid != self._pid:
-            self._pid, self._start_time, self._transfer_time = pid, -float("inf"), -float("inf")
-        if now - self._start_time > _STALL_TIMEOUT_SECONDS:
-            self._start_time, self._start_bytes = now, read_bytes
-        elif read_bytes - self._start_bytes >= _MIN_TRANSFER_BYTES:
-            self._start_time, self._start_bytes, self._transfer_time = now, read_bytes, now
+        self._window_bytes += sum(count - self._byte_counts.get(key, 0) for key, count in byte_counts.items())
+        self._byte_counts = byte_counts
+        if now - self._window_start_time > _STALL_TIMEOUT_SECONDS:
+            self._window_start_time, self._window_bytes = now, 0
+        elif self._window_bytes >= _MIN_TRANSFER_BYTES:
+            self._window_start_time, self._window_bytes, self._transfer_time = now, 0, now
         return now - self._transfer_time <= _STALL_TIMEOUT_SECONDS
 
 
