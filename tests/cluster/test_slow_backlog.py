@@ -1,13 +1,16 @@
 """A replica that receives its backlog over a link of limited bandwidth keeps its etcd running."""
 
+import asyncio
 import subprocess
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
 
-from fleetgrad.server.supervisor import watchdog
+from fleetgrad.server.supervisor import etcd_member, watchdog
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
+from fleetgrad.storage.etcd_client import MemberStatus, ResponseHeader
 from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.private_network import run_in_private_network
 from tests.cluster.test_hung_disk import move_leadership
@@ -92,21 +95,25 @@ def test_etcd_is_not_restarted_while_copies_of_its_first_message_fill_the_link(t
         assert cluster.get_member_id(C) == member_id
 
 
-@pytest.mark.cluster
-@pytest.mark.fault
-@run_in_private_network
-def test_follower_is_not_restarted_while_a_large_entry_arrives(tmp_path):
-    limit_packet_size()
-    with StorageCluster(tmp_path / "cluster") as cluster:
-        move_leadership(cluster, A)
-        # Only large packets are limited, so that heartbeats pass as under fair queueing.
-        port, pid = cluster.configs[A].address.etcd_peer_port, cluster.list_processes(C)["etcd"].pid
-        ports = [
-            c.laddr.port for c in psutil.Process(pid).net_connections() if c.raddr and c.raddr.port == port
-        ]
-        selector = "priority 1 u32 match u16 0x400 0x400 at 2 match ip dport"
-        limit_bandwidth(15_000, [f"{selector} {stream_port} 0xffff flowid 1:1" for stream_port in ports])
-        cluster.commit_entries(1, [A], size=750_000)
-        cluster.wait_for_report(C, lambda r: r.archive and r.archive.head_index == len(cluster.committed))
-        cluster.assert_recovered()
-        assert cluster.list_processes(C)["etcd"].pid == pid
+@pytest.mark.parametrize(("bytes_per_second", "expects_restart"), [(25_000, False), (2_000, True)])
+def test_follower_is_not_restarted_while_a_large_entry_arrives(
+    monkeypatch, bytes_per_second, expects_restart
+):
+    """Its etcd reports a leader, but `LogWatchdog` has changed its role to `DISCONNECTED`."""
+    now = 0
+    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
+    monkeypatch.setattr(etcd_member, "count_received_bytes", lambda *_: {1: bytes_per_second * now})
+    member = Mock(
+        report=ReplicaReport(A, None, SimpleNamespace(commit_index=7), etcd_role=EtcdRole.DISCONNECTED),
+        _catch_up_index=0,
+        _watchdog=watchdog.Watchdog(),
+        _transfer_meter=watchdog.TransferMeter(),
+        _probe_peer_port=AsyncMock(),
+        _stop_process=AsyncMock(),
+    )
+    while now < 60:
+        asyncio.run(
+            etcd_member.EtcdMember._stop_if_stalled(member, MemberStatus(ResponseHeader(), leader=1), [])
+        )
+        now += 1
+    assert member._stop_process.called == expects_restart
