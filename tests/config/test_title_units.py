@@ -28,6 +28,10 @@ def read_price_factor(directory, title, price_unit=""):
         ("Prices 2026 cents/kWh", 0.01),
         ("Standing charge (pence per day): 45", 1.0),
         ("Prices in cents/kWh\nRenewable credit: 2 $/MWh", 0.01),
+        ("Standing charge (pence per week): 315", 1.0),
+        ("Service (cents per meter per day): 98", 1.0),
+        ("Prices in cents, 60-minute intervals", 0.01),
+        ("Rates (cents per kWh)", 0.01),
         ("Tariff of Pence Road", 1.0),
         ("Rates in central stations", 1.0),
     ],
@@ -37,7 +41,14 @@ def test_price_unit_in_a_title_is_applied(tmp_path, title, expected_factor):
 
 
 @pytest.mark.parametrize(
-    "title", ["Daily supply charge (cents): 98", "Credit: 2 dollars per megawatt-hour", "Levy 5c/MWh"]
+    "title",
+    [
+        "Daily supply charge (cents): 98",
+        "Credit: 2 dollars per megawatt-hour",
+        "Levy 5c/MWh",
+        "Standing charge (pence) 45",
+        "Standing charge in pence 45",
+    ],
 )
 def test_unit_of_another_amount_is_not_applied(tmp_path, title):
     with pytest.raises(InputError, match="another amount"):

@@ -22,6 +22,8 @@ def create_meter_text(header, get_value, is_sorted_by_meter=True):
         ("Register Name", "Consumption", "Feed-in"),
         ("Register ID", "E1", "B1"),
         ("Source", "Grid", "Solar"),
+        ("Notes", "", "PV_GENERATION"),
+        ("Notes", "", "ACTIVE_EXPORT_ENERGY"),
         ("Notes", "ACTIVE_IMPORT", "ACTIVE_EXPORT"),
     ],
 )

@@ -381,3 +381,8 @@ def test_missing_import_row_of_a_meter_with_two_channels_is_ambiguous(tmp_path):
     readings = read_direction_rows(tmp_path, rows)
     np.testing.assert_array_equal(readings.energy_kwh, [[1, np.nan, 3, np.nan]])
     np.testing.assert_array_equal(readings.include_ambiguous_readings().energy_kwh, [[1, -2, 3, -2]])
+
+
+def test_zero_export_without_its_import_row_stays_missing(tmp_path):
+    readings = read_direction_rows(tmp_path, ["10,1,import", "10,0,export", "11,0,export", "12,3,import"])
+    np.testing.assert_array_equal(readings.energy_kwh, [[1, np.nan, 3]])

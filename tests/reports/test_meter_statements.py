@@ -51,6 +51,7 @@ def test_unread_direction_column_is_refused(tmp_path):
         "TZ=Z",
         "Time zone: -5",
         "Timezone: Berlin",
+        "Times are local (-05:00/-04:00)",
         "Times are in +01:00",
     ],
 )

@@ -36,7 +36,7 @@ _SIGNIFICANT_NAME = re.compile(
 )
 SIGNIFICANT_VALUE = re.compile(
     r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|hour.ending"
-    r"|\b(export|generation)|export\s*$"
+    r"|\b(export|generation)|(export|_generation)(_|\s|$)"
     rf"|{EXPLICIT_ZONE}|^\s*(wh|[km]w|watts?|pence|[ep]t|[+-]\d\d:\d\d)\s*$"
     r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
 )

@@ -25,13 +25,16 @@ PRICE_UNITS: Units = (
 )
 _SUBUNIT = (
     rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
-    r"(?! ?(?:/|per|a) ?(?:day|month|year))"
+    r"(?! ?(?:/|per\b|a\b)(?! ?[km]?wh\b))"
 )
 _TITLE_UNIT_PATTERN = re.compile(
     r"\S{1,10} ?(?:/|per) ?[km]?wh\b"
     rf"|(?:\b(?:in|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
     rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?",
     re.IGNORECASE,
+)
+_FOLLOWING_AMOUNT = (
+    r'(?m)[)\]]?(?: ?[:=][ ",;$£€]*\d|[ ",;\t$£€]+(?!(?:19|20)\d\d\b)\d[\d.]* ?(?:[",;\t\r]|$))'
 )
 
 
@@ -47,13 +50,13 @@ def _abbreviate_energy_units(text: str) -> str:
 
 
 def find_title_units(title: str) -> dict[str, bool]:
-    """Return the phrases of `title` that state a unit, and whether each belongs to an amount in the title."""
+    """Return the phrases of `title` that state a unit, and whether each may belong to another amount."""
     text, phrases = _abbreviate_energy_units(title), dict[str, bool]()
     for match in _TITLE_UNIT_PATTERN.finditer(text):
         has_amount = (
             re.search(r"(?<![\d/-])(?!(19|20)\d\d\b)\d+ ?\Z", text[: match.start()])
-            or re.search(r"\d", match[0])
-            or re.match(r"[)\]]?\"? ?[:=,;\t][ \",;$£€]*\d", text[match.end() :])
+            or re.search(r"(?i)\d|^[(\[](?!.*wh)", match[0])  # "(cents)" can follow any charge
+            or re.match(_FOLLOWING_AMOUNT, text[match.end() :])
         )
         phrase = re.sub(r"\d", " ", match[0])
         phrases[phrase] = phrases.get(phrase, True) and bool(has_amount)

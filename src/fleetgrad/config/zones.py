@@ -13,7 +13,7 @@ EXPLICIT_ZONE = (
     r"|(?:Africa|America|Asia|Atlantic|Australia|Canada|Etc|Europe|Indian|Pacific|US)/[\w/+-]+))\b"
 )
 """A zone in any context, unlike CT or West. Polars evaluates it too, and has no lookaround."""
-_BARE_OFFSET = r"(?i)(?<![\w:/])(?<!\d )(?<!utc )(?<!gmt )([+\u2212\u2013-]\d\d:?\d\d)\b(?![:/.-]-?\+?\d)"
+_BARE_OFFSET = r"(?i)(?<![\w:/])(?<!\d )(?<!utc )(?<!gmt )([+\u2212\u2013-]\d\d:?\d\d)\b(?![:/.-]\d)"
 _ZONE_SETTING = r"(?i)\b(?:time.?zone|tz|time offset)\"?\s*[:=,;\t][\s\",;]*([^\",;\t]*\w)"
 
 
@@ -32,6 +32,7 @@ def find_title_zones(title: str) -> set[str]:
     zones: set[str] = set()
     # In "(UTC-05:00) Eastern Time", the offset is that of standard time, and the name is the zone.
     title = re.sub(rf"(?i)\({_OFFSET}\) (?={REGION} time)", "", title)
+    title = re.sub(rf"(?i)\b({REGION}(?: time)?) \([+-][\d:]+/[+-][\d:]+\)", r"\1", title)
     for line in title.splitlines():
         if re.search(r"(?i)\b(times|timestamps|time.?zone|tz|time offset)\b", line):
             values = [value for value in re.findall(_ZONE_SETTING, line) if "local" not in value.lower()]
