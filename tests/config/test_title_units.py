@@ -32,6 +32,7 @@ def read_price_factor(directory, title, price_unit=""):
         ("Service (cents per meter per day): 98", 1.0),
         ("Prices in cents, 60-minute intervals", 0.01),
         ("Rates (cents per kWh)", 0.01),
+        ("Prices in cents/kWh from 2026-07-01 00:00", 0.01),
         ("Tariff of Pence Road", 1.0),
         ("Rates in central stations", 1.0),
     ],
@@ -48,6 +49,9 @@ def test_price_unit_in_a_title_is_applied(tmp_path, title, expected_factor):
         "Levy 5c/MWh",
         "Standing charge (pence) 45",
         "Standing charge in pence 45",
+        "Charge in cents is 98",
+        "Feed-in tariff (c/kWh) - 5.5",
+        "Export rate (p/kWh),Flat,15",
     ],
 )
 def test_unit_of_another_amount_is_not_applied(tmp_path, title):

@@ -33,9 +33,8 @@ _TITLE_UNIT_PATTERN = re.compile(
     rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?",
     re.IGNORECASE,
 )
-_FOLLOWING_AMOUNT = (
-    r'(?m)[)\]]?(?: ?[:=][ ",;$£€]*\d|[ ",;\t$£€]+(?!(?:19|20)\d\d\b)\d[\d.]* ?(?:[",;\t\r]|$))'
-)
+_FOLLOWING_AMOUNT = r".*?(?<!\d)(?<!\d[:./-])(?!(?:19|20)\d\d\b)\d+(?:\.\d+)?(?![:./-]?\d|[ -]?(?:min|hour))"
+"""A later number on the same line that is not a year, a date, a time or a duration."""
 
 
 def create_suffix_pattern(units: Units) -> str:
