@@ -1,6 +1,7 @@
 """Devices that may act are counted although workers restart or are silent, and clocks differ."""
 
 import asyncio
+import math
 import time
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlsplit
@@ -14,7 +15,7 @@ from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.rollout import may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceReport, Fetch
-from fleetgrad.server.admin.monitoring import device_reports, lease_bounds
+from fleetgrad.server.admin.monitoring import device_reports
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.admin.monitoring.lease_bounds import PermissionHistory
 from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
@@ -34,8 +35,8 @@ class Replica:
         clock = SimpleNamespace(
             time=lambda: self.coordinator.now + self.offset_seconds, monotonic=lambda: self.coordinator.now
         )
-        for module in (device_reports, lease_bounds):
-            monkeypatch.setattr(module, "time", clock)
+        monkeypatch.setattr(device_reports, "time", clock)
+        self.peer_urls = []
         self.worker_offset_seconds = 0
         worker_clock = SimpleNamespace(
             time=lambda: self.coordinator.now + self.worker_offset_seconds, monotonic=clock.monotonic
@@ -61,10 +62,15 @@ class Replica:
         self.worker.record_confirmation(coordinator.state.head_index)
 
     def start_collector(self):
-        self.reports = DeviceReports(self.directory / "reports", ["worker"], self.fetch_batch)
+        self.reports = DeviceReports(self.directory / "reports", ["worker"], self.fetch_batch, self.peer_urls)
         self.history = PermissionHistory()
 
     async def fetch_batch(self, url):
+        if url.startswith("peer"):  # a collector with a correct clock and no reports
+            offset_seconds, self.offset_seconds = self.offset_seconds, 0
+            batch = DeviceReports(self.directory / "peer", [], None).encode_records(math.inf)
+            self.offset_seconds = offset_seconds
+            return batch
         query = dict(parse_qsl(urlsplit(url).query, keep_blank_values=True))
         arguments = self.coordinator.state.head_index, float(query["max_age_seconds"]), query["instance_id"]
         if self.is_silent:
@@ -81,7 +87,8 @@ class Replica:
 
     def summarize_devices(self):
         asyncio.run(self.reports.collect_reports())
-        bounds = self.history.update_bounds(self.coordinator.archive, self.reports.list_gaps())
+        gaps, unix_time = self.reports.list_gaps(), self.reports.get_earliest_time()
+        bounds = self.history.update_bounds(self.coordinator.archive, gaps, unix_time)
         return RolloutCensus(self.reports).update_summary(self.coordinator.archive, bounds)
 
     def count_devices(self):
@@ -156,6 +163,42 @@ def test_clock_step_across_a_shutdown_does_not_shorten_a_lease(replica, step_hou
     assert replica.count_devices() == (1, 1)
     replica.coordinator.now += 120
     assert replica.count_devices() == (0, 0)
+
+
+def assert_lease_ends_after(replica, remaining_seconds, device_count):
+    commit_rollback(replica.coordinator)
+    replica.set_rollout(0.0)
+    assert replica.count_devices() == (device_count, device_count)
+    replica.coordinator.now += remaining_seconds - 60
+    assert replica.count_devices() == (device_count, device_count)
+    replica.coordinator.now += 120
+    assert replica.count_devices() == (0, 0)
+
+
+@pytest.mark.parametrize("offset_hours", [(0, 0), (2, 0), (100, 0), (100, 100, 0), (50, 100, 0)])
+def test_uncollected_runs_with_a_clock_ahead_do_not_shorten_a_lease(replica, offset_hours):
+    replica.set_rollout(1.0)
+    replica.fetch_policy(0)
+    for hours in offset_hours:
+        replica.worker.save_reports()
+        replica.coordinator.now += 600
+        replica.worker_offset_seconds = 3600 * hours
+        replica.start_worker()
+    assert_lease_ends_after(replica, LEASE_SECONDS - 600 * len(offset_hours), 1)
+
+
+@pytest.mark.parametrize("is_crash", [False, True])
+def test_collector_whose_clock_is_ahead_expires_leases_by_the_clock_of_a_peer(replica, is_crash):
+    replica.set_rollout(1.0)
+    replica.fetch_policy(0)
+    replica.reports.save_rows()
+    if not is_crash:
+        replica.worker.save_reports()
+    replica.offset_seconds = replica.worker_offset_seconds = 3600 * 100
+    replica.peer_urls = ["peer"]
+    replica.start_worker()
+    replica.start_collector()
+    assert_lease_ends_after(replica, LEASE_SECONDS, 3 if is_crash else 1)
 
 
 def count_mixed_firmware_after_a_lease(replica, fault=None, is_revoked=False):

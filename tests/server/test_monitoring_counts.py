@@ -55,7 +55,7 @@ class ReportingFleet:
     def summarize_devices(self):
         archive = self.coordinator.archive
         return RolloutCensus(self.reports).update_summary(
-            archive, PermissionHistory().update_bounds(archive, [])
+            archive, PermissionHistory().update_bounds(archive, [], time.time())
         )
 
 

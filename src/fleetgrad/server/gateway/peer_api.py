@@ -51,6 +51,8 @@ class ReportBatch(msgspec.Struct, frozen=True):
     """The worker answers later fetches from at least this index."""
     instances: list[WorkerInstance] = []
     """The runs whose reports the worker has, oldest first. Empty until the current one serves."""
+    unix_time: float = 0.0
+    """The sender's clock, if it is an admin process."""
 
 
 def convert_records(records: Records, dtype: np.dtype[np.void]) -> Records:

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from fleetgrad.arrays import FloatArray
 from fleetgrad.server.files import sync_path
 from fleetgrad.server.gateway.peer_api import (
     INDEXED_REPORT_RECORD,
@@ -31,6 +32,8 @@ logger = logging.getLogger(__name__)
 class _SavedReports(msgspec.Struct, frozen=True):
     batch: ReportBatch
     unix_time: float
+    min_ages: list[float]
+    """The records' ages without the downtimes, which only a wall clock measures."""
 
 
 class WorkerReports:
@@ -43,6 +46,7 @@ class WorkerReports:
         self._instances: list[WorkerInstance] = []
         self._is_serving = False
         self._inherited_records: Records = np.empty(0, INDEXED_REPORT_RECORD)
+        self._inherited_min_ages: FloatArray = np.empty(0)
         self._start_time = time.monotonic()
         self._saved_unix_time = 0.0
         """The time to which the ages of `_inherited_records` refer."""
@@ -60,6 +64,7 @@ class WorkerReports:
         if saved.batch.cluster_id == self._cluster_id:
             self._instances = saved.batch.instances[1 - _MAX_INSTANCE_COUNT :]
             self._inherited_records = np.frombuffer(saved.batch.records, INDEXED_REPORT_RECORD)
+            self._inherited_min_ages = np.array(saved.min_ages)
             self._saved_unix_time = saved.unix_time
 
     def record_clock(self, unix_time: float) -> None:
@@ -75,10 +80,15 @@ class WorkerReports:
             self._is_serving = True
 
     def list_records(self, max_age_seconds: float) -> Records:
-        """Return the newest record of each device."""
+        """Return the newest record of each device. A negative downtime cancels earlier downtimes."""
+        downtime_seconds = self._start_time + self._min_clock_offset - self._saved_unix_time
+        ages = np.maximum(self._inherited_records["age_seconds"] + downtime_seconds, self._inherited_min_ages)
+        return self._merge_records(ages, max_age_seconds)
+
+    def _merge_records(self, inherited_ages: FloatArray, max_age_seconds: float) -> Records:
+        """`inherited_ages` refer to `_start_time`. The result is ordered by agent index."""
         inherited_records = self._inherited_records.copy()
-        downtime_seconds = max(self._start_time + self._min_clock_offset - self._saved_unix_time, 0.0)
-        inherited_records["age_seconds"] += downtime_seconds + time.monotonic() - self._start_time
+        inherited_records["age_seconds"] = inherited_ages + time.monotonic() - self._start_time
         inherited_records = inherited_records[inherited_records["age_seconds"] < max_age_seconds]
         records = np.concatenate([inherited_records, self._list_records(max_age_seconds)])
         records = records[np.argsort(records["age_seconds"])]
@@ -94,7 +104,8 @@ class WorkerReports:
         """Call it after the last reply. zlib's checksum reveals an incomplete file."""
         self.record_clock(time.time())
         batch = ReportBatch(self._cluster_id, self.list_records(math.inf).tobytes(), 0, self._instances)
-        saved = _SavedReports(batch, time.monotonic() + self._max_clock_offset)
+        min_ages = self._merge_records(self._inherited_min_ages, math.inf)["age_seconds"].tolist()
+        saved = _SavedReports(batch, time.monotonic() + self._max_clock_offset, min_ages)
         try:
             self._path.write_bytes(zlib.compress(msgspec.msgpack.encode(saved), 1))
         except OSError as error:

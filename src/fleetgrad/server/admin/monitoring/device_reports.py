@@ -99,6 +99,8 @@ class DeviceReports:
         self._fetch_batch = fetch_batch
         self._collection_times = dict.fromkeys([*worker_urls, *peer_urls], -math.inf)
         self._clock_offset = time.time() - time.monotonic()
+        self._peer_clock_offsets: dict[str, float] = {}
+        """By URL: the Unix time in the peer's last response, minus the monotonic time of its arrival."""
         self._silent_urls = set(worker_urls)
         """The workers that may have reports which the last collection did not return."""
         self._coverage = ReportCoverage()
@@ -149,11 +151,18 @@ class DeviceReports:
             unix_time = time.time()
             delay_seconds = time.monotonic() - start_time if url in self._peer_urls else 0.0
             self.add_records(batch, unix_time, delay_seconds)
+        if isinstance(batch, ReportBatch) and batch.unix_time:
+            self._peer_clock_offsets[url] = batch.unix_time - time.monotonic()
         if isinstance(batch, ReportBatch) and batch.instances:
             self._coverage.record_batch(url, batch, self._worker_urls)
             self._silent_urls.discard(url)
         elif url in self._worker_urls:
             self._silent_urls.add(url)
+
+    def get_earliest_time(self) -> float:
+        """Return the Unix time for expiring leases. Any replica's clock may be ahead."""
+        peer_times = (time.monotonic() + offset for offset in self._peer_clock_offsets.values())
+        return min([time.time(), *peer_times])
 
     def list_gaps(self) -> list[ReportGap]:
         return self._coverage.list_gaps(self._silent_urls)
@@ -169,7 +178,7 @@ class DeviceReports:
         records["age_seconds"] = ages[indexes] + max(peer_unix_time - unix_time, 0.0)
         for name in _REPORTED_FIELDS:
             records[name] = self._rows[name][indexes]
-        return ReportBatch(self._cluster_id, records.tobytes())
+        return ReportBatch(self._cluster_id, records.tobytes(), unix_time=unix_time)
 
     async def serve_records(self, request: web.Request) -> web.Response:
         max_age_seconds, unix_time = (float(request.query[key]) for key in ("max_age_seconds", "unix_time"))
@@ -217,7 +226,8 @@ class DeviceReports:
         row_count, unix_time = int(agent_indexes.max(initial=0)) + 1, time.time()
         rows, spans = (_extend_array(array, row_count)[agent_indexes] for array in (self._rows, bounds.spans))
         ages, has_report = unix_time - rows["unix_time"], rows["unix_time"] > 0
-        is_expired = (ages > LEASE_SECONDS) & (rows["release"] >= _FIRST_LEASE_RELEASE)
+        min_lease_time = self.get_earliest_time() - LEASE_SECONDS
+        is_expired = (rows["unix_time"] < min_lease_time) & (rows["release"] >= _FIRST_LEASE_RELEASE)
         rows["activity"][is_expired] = DeviceActivity.OFF
         is_permitted = rows["activity"] >= PERMISSION_FLAG
         rows["activity"] %= PERMISSION_FLAG
@@ -232,7 +242,7 @@ class DeviceReports:
         may_lack_lease = (agent_indexes <= bounds.restored_count) & ~np.isin(
             agent_indexes, bounds.revoked_indexes
         )
-        is_unreported = ~has_report & (may_lack_lease | (unix_time < bounds.restore_time + LEASE_SECONDS))
+        is_unreported = ~has_report & (may_lack_lease | (min_lease_time < bounds.restore_time))
         is_online = ages * time_scale < _ONLINE_SECONDS
         return rows, is_online, lacks_rollback | is_unreported, is_permitted | is_in_gap | is_unreported
 

@@ -1,7 +1,6 @@
 """What the log implies about the permissions of devices whose last report may be missing."""
 
 import math
-import time
 from collections.abc import Sequence
 from functools import cache
 from itertools import pairwise, takewhile
@@ -119,14 +118,14 @@ class PermissionHistory:
             self._changes.append(_Change(index, unix_time, rollout_index))
         self._head_index, self._bounds = archive.head_index, bounds
 
-    def _find_spans(self, archive: Archive, gaps: Sequence[ReportGap]) -> dict[int, _Span]:
+    def _find_spans(self, archive: Archive, gaps: Sequence[ReportGap], unix_time: float) -> dict[int, _Span]:
         """Divide the gaps at each change. Omit the parts whose leases have expired."""
         self._end_times = {
             gap: self._end_times.get(gap) or archive.entries.read_entry(gap.last_index + 1).unix_time
             for gap in gaps
             if gap.last_index < archive.head_index
         }
-        min_time, spans = time.time() - LEASE_SECONDS, dict[int, _Span]()
+        min_time, spans = unix_time - LEASE_SECONDS, dict[int, _Span]()
         for gap in sorted(gaps):
             gap_end = gap.last_index + 1, self._end_times.get(gap, math.inf)
             if gap_end[1] < min_time:
@@ -143,17 +142,15 @@ class PermissionHistory:
         bodies = (archive.entries.read_entry(change.entry_index).body for change in changes)
         return len({device.name for body in bodies if isinstance(body, Enrolment) for device in body.devices})
 
-    def update_bounds(self, archive: Archive, gaps: Sequence[ReportGap]) -> LeaseBounds:
+    def update_bounds(self, archive: Archive, gaps: Sequence[ReportGap], unix_time: float) -> LeaseBounds:
+        """Leases expire by `unix_time`."""
         self._read_new_entries(archive)
-        if (spans := self._find_spans(archive, gaps)) != self._spans:
+        if (spans := self._find_spans(archive, gaps, unix_time)) != self._spans:
             last_index = max(spans, default=0)
             changes = [change for change in self._changes if change.entry_index <= last_index]
             self._bounds = self._bounds._replace(spans=_replay_permissions(archive, changes, spans))
             self._spans = spans
-        if (
-            self._bounds.restore_time
-            and (end_time := self._bounds.restore_time + LEASE_SECONDS) <= time.time()
-        ):
+        if self._bounds.restore_time and (end_time := self._bounds.restore_time + LEASE_SECONDS) <= unix_time:
             rows = archive.connection.execute("SELECT agent_index FROM agents WHERE is_revoked")
             self._bounds = self._bounds._replace(
                 restored_count=self._bounds.restored_count or self._count_enrolled_devices(archive, end_time),
