@@ -87,7 +87,7 @@ class Replica:
 
     def summarize_devices(self):
         asyncio.run(self.reports.collect_reports())
-        gaps, unix_time = self.reports.list_gaps(), self.reports.get_earliest_time()
+        gaps, unix_time = self.reports.list_gaps(), self.reports.get_median_time()
         bounds = self.history.update_bounds(self.coordinator.archive, gaps, unix_time)
         return RolloutCensus(self.reports).update_summary(self.coordinator.archive, bounds)
 
