@@ -259,3 +259,13 @@ def test_failed_start_releases_the_state_directory_and_its_threads(tmp_path, mon
 def test_runtime_without_source_and_listener_needs_one_thread(tmp_path, monkeypatch):
     limit_thread_starts(monkeypatch, 1)
     assert_runtime_follows_the_cluster(tmp_path)
+
+
+def test_failed_starts_use_none_of_the_byte_budget(tmp_path, monkeypatch):
+    arguments = create_identity(World(SMALL_SPEC)), tmp_path, BlockBasis(SMALL_SPEC)
+    limit_thread_starts(monkeypatch, 0)
+    for _ in range(3):
+        runtime = AgentRuntime(*arguments)
+        with pytest.raises(RuntimeError, match="new thread"), runtime:
+            pass
+        assert runtime.get_metered_bytes() == 0

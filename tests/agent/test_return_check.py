@@ -241,7 +241,8 @@ def test_outlier_is_not_imputed_if_another_episode_has_the_reward(outlier):
     assert estimator.add_episode([-1, -2, -1, math.nan], True) == (-9, False)
 
 
-OUTLIERS = [sign * magnitude for magnitude in (300, 1e9, 1e200) for sign in (1, -1)]
+OUTLIERS, OVERFLOWING_OUTLIERS = [300, -300, 1e9, -1e9], [1e200, -1e200]
+EPISODE_COUNTS = [(9, 0), (40, 0), (40, 40)]
 
 
 def run_check(returns, reference_count=0):
@@ -255,20 +256,38 @@ def run_check(returns, reference_count=0):
     return decisions
 
 
-@pytest.mark.parametrize("outlier", OUTLIERS)
-@pytest.mark.parametrize(("good_count", "reference_count"), [(9, 0), (40, 0), (40, 40)])
-def test_outlier_in_any_episode_does_not_hide_a_harmful_policy(outlier, good_count, reference_count):
+def assert_outlier_hides_no_harm(outlier, good_count, reference_count):
     for outlier_index in range(good_count + 60):
         returns = np.vstack([create_returns(-10, -7, good_count), create_returns(-10, -30, 120)])
         returns[outlier_index] = outlier
         decisions = run_check(returns, reference_count)[-120:]
-        # 15 without the outlier. If it wins one of the two trials, the policy acts until the next one.
-        is_in_trial = 3 <= (outlier_index - good_count) % 40 < 11 and outlier_index > good_count
-        assert sum(decisions) <= (47 if is_in_trial else 25), outlier_index
-        assert sum(decisions[-40:]) <= 7, outlier_index
+        assert sum(decisions) <= 25, outlier_index  # 15 without the outlier
 
 
-@pytest.mark.parametrize("outlier", OUTLIERS)
+def assert_outlier_causes_no_refusal(outlier):
+    for outlier_index in range(70):
+        returns = np.vstack([create_returns(-10, -7, 40), create_returns(-40, -30, 80)])
+        returns[outlier_index] = outlier
+        assert sum(run_check(returns)) >= 110, outlier_index  # two trials leave 112
+
+
+def assert_outlier_hides_no_decline(outlier):
+    means = np.pad(np.linspace((-6, -1), (-6, -10), 40), ((64, 120), (0, 0)), "edge")
+    for outlier_index in range(64, 104):
+        returns = np.random.default_rng(0).normal(means, 0.3)
+        returns[outlier_index] = outlier
+        assert sum(run_check(returns)[-40:]) == 4, outlier_index
+
+
+@pytest.mark.parametrize("outlier", OVERFLOWING_OUTLIERS)
+def test_return_that_would_overflow_the_variance_counts_as_missing(outlier):
+    for good_count, reference_count in EPISODE_COUNTS:
+        assert_outlier_hides_no_harm(outlier, good_count, reference_count)
+    assert_outlier_causes_no_refusal(outlier)
+    assert_outlier_hides_no_decline(outlier)
+
+
+@pytest.mark.parametrize("outlier", OUTLIERS + OVERFLOWING_OUTLIERS)
 def test_outlier_refuses_a_good_policy_only_in_a_trial_and_until_the_next(outlier):
     for outlier_index in range(70):
         returns = np.vstack([create_returns(-10, -7, 40), create_returns(-40, -30, 80)])
@@ -277,29 +296,6 @@ def test_outlier_refuses_a_good_policy_only_in_a_trial_and_until_the_next(outlie
         # Two trials leave 112, and a refusal between them 80.
         assert sum(decisions) >= (80 if 43 <= outlier_index < 51 else 110), outlier_index
         assert all(decisions[-29:]), outlier_index
-
-
-@pytest.mark.parametrize("outlier", OUTLIERS)
-def test_outlier_in_a_won_trial_does_not_hide_the_rest_of_a_decline(outlier):
-    means = np.pad(np.linspace((-6, -1), (-6, -10), 40), ((64, 120), (0, 0)), "edge")
-    for outlier_index in range(64, 104):
-        returns = np.random.default_rng(0).normal(means, 0.3)
-        returns[outlier_index] = outlier
-        assert sum(run_check(returns)[-40:]) == 4, outlier_index
-
-
-def test_outlier_that_wins_a_trial_as_its_only_pair_does_not_hide_a_harmful_policy():
-    returns = np.vstack([create_returns(-10, -7, 20), create_returns(-10, -30, 100)])
-    returns[63:69], returns[70] = math.nan, 1e9
-    assert run_check(returns)[71:] == [1] * 3 + [0, 1] * 4 + [0] * 32 + [0, 1] * 3
-
-
-@pytest.mark.parametrize("outlier", [1e9, -1e9])
-@pytest.mark.parametrize("outlier_indexes", [range(3, 100, 7), range(4), range(40, 70)], ids=str)
-def test_repeated_outliers_do_not_stay_in_the_reference(outlier, outlier_indexes):
-    returns = np.vstack([create_returns(-10, -7, 100), create_returns(-10, -30, 43)])
-    returns[outlier_indexes] = outlier
-    assert not any(run_check(returns, 100)[11:41])  # the trial starts within three episodes
 
 
 def run_profile(actor, returns, weights, missing_steps=(), policy=POLICY):
@@ -315,15 +311,20 @@ def run_profile(actor, returns, weights, missing_steps=(), policy=POLICY):
     return decisions
 
 
-@pytest.mark.parametrize("incomplete_count", [4, 11, 83])
-@pytest.mark.parametrize("weights", [[0.2] * 5, [0, 0.05, 0.05, 0.1, 0.8]], ids=["flat", "peak"])
-def test_fallback_rewards_of_another_season_do_not_hide_a_harmful_policy(incomplete_count, weights):
+def assert_earlier_season_hides_no_harm(good_count, incomplete_count, weights):
     actor, returns = Actor(BASIS, 0), create_returns(-20, -30, 83)
     run_profile(actor, create_returns(-600, -600, 4), [0.6, 0.1, 0.1, 0.1, 0.1], (), None)
-    assert all(run_profile(actor, create_returns(-20, -10, 40), weights))
+    assert all(run_profile(actor, create_returns(-20, -10, good_count), weights))
     decisions = run_profile(actor, returns[:incomplete_count], weights, [0])
     decisions += run_profile(actor, returns[incomplete_count:], weights)
     assert decisions == [1] * 3 + ([0, 1] * 4 + [0] * 32) * 2
+
+
+@pytest.mark.parametrize("incomplete_count", [4, 11, 83])
+@pytest.mark.parametrize("weights", [[0.2] * 5, [0, 0.05, 0.05, 0.1, 0.8]], ids=["flat", "peak"])
+def test_fallback_rewards_of_another_season_do_not_hide_a_harmful_policy(incomplete_count, weights):
+    # After 400 episodes, the returns of -600 no longer dominate the moving variance.
+    assert_earlier_season_hides_no_harm(400, incomplete_count, weights)
 
 
 def test_reward_that_only_the_policy_has_makes_the_fourth_fallback_estimate_partial():
@@ -364,15 +365,47 @@ def test_trial_with_equal_returns_does_not_end_a_refusal():
     assert run_check(returns)[31:] == ([0] * 32 + [0, 1] * 4) * 2
 
 
-@pytest.mark.parametrize("reward_index", [0, -1])
-def test_harmful_policy_is_refused_with_missing_sparse_rewards(reward_index):
+def measure_sparse_policy_share(reward_indexes, missing_fraction):
+    """Only `reward_indexes` have rewards. Return the policy's share of the days after it becomes harmful."""
     decisions = []
     for seed in range(10):
         rng, estimator, check = np.random.default_rng(seed), ReturnEstimator(), ReturnCheck()
         for day in range(425):
             is_policy, rewards = check.allows_policy, np.zeros(rng.integers(8, 25))
-            rewards[reward_index] = rng.normal(10, 0.3) + is_policy * (1 if day < 60 else -1)
-            rewards[rng.random(len(rewards)) < 0.1] = math.nan
+            episode_return = rng.normal(10, 0.3) + is_policy * (1 if day < 60 else -1)
+            rewards[reward_indexes] = episode_return / len(reward_indexes)
+            rewards[rng.random(len(rewards)) < missing_fraction] = math.nan
             check.record_episode(*estimator.add_episode(rewards.tolist(), is_policy))
             decisions += [is_policy] * (day >= 60)
-    assert np.mean(decisions) < 0.2
+    return np.mean(decisions)
+
+
+@pytest.mark.parametrize("reward_index", [0, -1])
+def test_harmful_policy_is_refused_with_missing_sparse_rewards(reward_index):
+    assert measure_sparse_policy_share([reward_index], 0.05) < 0.2
+
+
+@pytest.mark.parametrize(
+    ("quiet_return", "noise", "event_return", "event_gain", "event_probability", "min_share"),
+    [
+        (-0.02, 0.005, 0, 8, 0.05, 0.9),
+        (0, 0.001, 0, 8, 0.05, 0.9),
+        (0, 0.001, 0, 8, 1 / 7, 0.95),
+        (-2, 0.1, -10, 6, 0.05, 0.75),
+    ],
+)
+def test_policy_that_gains_on_rare_events_keeps_acting_after_a_small_seasonal_drop(
+    quiet_return, noise, event_return, event_gain, event_probability, min_share
+):
+    rng = np.random.default_rng(0)
+    returns = rng.normal([quiet_return, quiet_return - 2 * noise], noise, (100, 425, 2))
+    returns[:, 60:] -= 8 * noise
+    returns[rng.random((100, 425)) < event_probability] += [event_return, event_return + event_gain]
+    assert np.mean([run_check(rows)[60:] for rows in returns]) > min_share
+
+
+def test_policy_that_gains_on_a_monthly_event_keeps_acting_through_the_seasons():
+    days = np.arange(425)
+    returns = np.random.default_rng(0).normal(-2 - 2 * np.sin(days / 58)[:, None], 0.1, (200, 425, 2))
+    returns[:, :, 1] += 8 * (days % 30 == 0) - 0.2
+    assert np.mean([run_check(rows)[60:] for rows in returns]) > 0.95

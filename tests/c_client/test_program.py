@@ -217,6 +217,15 @@ def test_submit_keeps_the_report_of_the_last_fetch(device):
         assert (session.fault, session.report.activity) == (fault, activity)
 
 
+def test_submit_keeps_a_fault_that_the_last_fetch_could_not_save(device):
+    update_job(device.world, PROVISIONED)
+    fetch_policy(device)
+    fetch_policy(device, "--fault", "2", **limit_file_size(0))
+    assert device.submit_gradient(device.write_gradient(0, device.world.version)).status == 0
+    (session,) = device.world.gateways[0].list_sessions()
+    assert session.fault == 2
+
+
 def test_submit_without_activity_records_the_stop_that_it_receives(device):
     update_job(device.world, PROVISIONED)
     for _ in range(2):

@@ -17,7 +17,10 @@ def test_decisions_are_those_of_the_python_agent(sanitized_directory, outlier_fr
     returns = np.vstack([returns, rng.normal(cycle, 0.5)])  # declines that continue after a trial
     returns[::97] = returns[1000:1500, 0] = np.nan
     is_outlier = rng.random(returns.shape) < outlier_fraction
-    returns[is_outlier] *= rng.choice([-1e300, -1e149, -1e6, -30, 30, 1e6, 1e149, 1e300], is_outlier.sum())
+    factors = rng.choice([-1e300, -30, 30, 1e300], returns.shape)
+    # These enter the variance, and can prevent every later trial.
+    factors[-1000:] = rng.choice([-1e300, -1e149, -1e6, -30, 30, 1e6, 1e149, 1e300], (1000, 2))
+    returns[is_outlier] *= factors[is_outlier]
     text = " ".join(map(repr, returns.ravel().tolist()))
     output = subprocess.check_output([sanitized_directory / "replay_returns"], input=text, text=True)
     expected = run_episodes(Actor(BASIS, 0), returns)

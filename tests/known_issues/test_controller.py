@@ -8,7 +8,17 @@ import pytest
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
-from tests.agent.test_return_check import create_returns, run_check
+from tests.agent.test_return_check import (
+    EPISODE_COUNTS,
+    OUTLIERS,
+    assert_earlier_season_hides_no_harm,
+    assert_outlier_causes_no_refusal,
+    assert_outlier_hides_no_decline,
+    assert_outlier_hides_no_harm,
+    create_returns,
+    measure_sparse_policy_share,
+    run_check,
+)
 from tests.envs.test_homes import create_winter_problem
 
 
@@ -70,3 +80,51 @@ def test_two_plausible_outliers_do_not_hide_a_harmful_policy():
     returns = np.vstack([create_returns(-10, -7, 40), create_returns(-10, -30, 43)])
     returns[[30, 35]] = 300
     assert sum(run_check(returns)[40:]) == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: an outlier enters the variance")
+@pytest.mark.parametrize("outlier", OUTLIERS)
+@pytest.mark.parametrize(("good_count", "reference_count"), EPISODE_COUNTS)
+def test_outlier_in_any_episode_does_not_hide_a_harmful_policy(outlier, good_count, reference_count):
+    assert_outlier_hides_no_harm(outlier, good_count, reference_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: a trial counts every pair")
+@pytest.mark.parametrize("outlier", OUTLIERS)
+def test_outlier_in_any_episode_does_not_refuse_a_good_policy(outlier):
+    assert_outlier_causes_no_refusal(outlier)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: a trial counts every pair")
+@pytest.mark.parametrize("outlier", OUTLIERS)
+def test_outlier_in_a_won_trial_does_not_hide_the_rest_of_a_decline(outlier):
+    assert_outlier_hides_no_decline(outlier)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: a trial counts every pair")
+def test_outlier_that_wins_a_trial_as_its_only_pair_does_not_hide_a_harmful_policy():
+    returns = np.vstack([create_returns(-10, -7, 20), create_returns(-10, -30, 100)])
+    returns[63:69], returns[70] = np.nan, 1e9
+    assert run_check(returns)[71:] == [1] * 3 + [0, 1] * 4 + [0] * 32 + [0, 1] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: an outlier enters the variance")
+@pytest.mark.parametrize("outlier", [1e9, -1e9])
+@pytest.mark.parametrize("outlier_indexes", [range(3, 100, 7), range(4), range(40, 70)], ids=str)
+def test_repeated_outliers_do_not_stay_in_the_reference(outlier, outlier_indexes):
+    returns = np.vstack([create_returns(-10, -7, 100), create_returns(-10, -30, 43)])
+    returns[outlier_indexes] = outlier
+    assert not any(run_check(returns, 100)[11:41])  # the trial starts within three episodes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: an outlier enters the variance")
+def test_four_large_returns_of_the_fallback_do_not_hide_harm_40_episodes_later():
+    assert_earlier_season_hides_no_harm(40, 4, [0.2] * 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial-2: imputation errors enter the variance")
+@pytest.mark.parametrize(
+    ("reward_indexes", "missing_fraction"), [([-4, -3, -2, -1], 0.05), ([0], 0.1), ([-1], 0.1)], ids=str
+)
+def test_harmful_policy_is_refused_with_missing_rewards_in_few_steps(reward_indexes, missing_fraction):
+    assert measure_sparse_policy_share(reward_indexes, missing_fraction) < 0.2

@@ -242,7 +242,11 @@ bool save_revocation(state_store *store) {
 }
 
 bool save_report(state_store *store) {
-    return save_record(store, store->report_path, store->report, sizeof *store->report);
+    bool is_saved = save_record(store, store->report_path, store->report, sizeof *store->report);
+    /* A submit would replace the cluster's copy with the outdated report. Deletion needs no free block. */
+    if (!is_saved && !store->is_memory_only && unlink(store->report_path) != 0 && errno != ENOENT)
+        report_file_error("delete", store->report_path, false);
+    return is_saved;
 }
 
 bool save_history(state_store *store) {

@@ -273,13 +273,10 @@ uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 
 /* Check of the measured returns, as docs/controller.md describes. Start with a zeroed structure. */
 
-enum { FG_AVERAGED_EPISODE_COUNT = 32, FG_TRIAL_PAIR_COUNT = 4 };
-
 typedef struct {
-    uint32_t episode_count, pair_count, remaining_count, delay_count, decline_delay_count;
-    double mean, variance, cumulative_drop, policy_advantage, fallback_return, min_mean, pair_margin;
-    double returns[FG_AVERAGED_EPISODE_COUNT], fallback_returns[FG_TRIAL_PAIR_COUNT];
-    bool keeps_reference, has_min_mean, is_refused;
+    uint32_t episode_count, remaining_count, delay_count, decline_delay_count;
+    double mean, variance, cumulative_drop, policy_advantage, fallback_return, fallback_sum, min_mean, pair_margin;
+    bool keeps_reference, has_min_mean;
 } fg_return_check;
 
 /* Returns false if the next episode must run the fallback. */

@@ -4,46 +4,15 @@ clients/c/src/return_check.c makes the same decisions, but has no `is_partial`.
 """
 
 import math
-import statistics
 import sys
-from collections import deque
-from collections.abc import Sequence
-from typing import NamedTuple
 
 _MIN_EPISODE_COUNT, _AVERAGED_EPISODE_COUNT = 8, 32
 _DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
 """Of Page's cumulative sum, in standard deviations of the returns. A trial needs three bad episodes."""
 _TRIAL_EPISODE_COUNT, _REFUSAL_EPISODE_COUNT = 8, 32
-_ISOLATED_RATIO = 3.0
-"""Of a single outlier's deviation from the median to the next largest. Deviations that recur may be real."""
-_IMPLAUSIBLE_RATIO = 1000.0
-"""Of any outlier's deviation to the median's magnitude plus the upper quartile of the deviations."""
-_RECOMPUTATION_RATIO = 10.0
-"""Of the moving standard deviation to `max_deviation`. Above it, outliers have entered the variance."""
+_PAIR_COUNT = _TRIAL_EPISODE_COUNT // 2
 _MAX_RETURN = 1e150
 """A larger magnitude could overflow the variance."""
-
-
-class _Inliers(NamedTuple):
-    median: float
-    max_deviation: float
-    """A value that is further from `median` is an outlier."""
-    mean: float
-    variance: float
-
-
-def _summarize_inliers(values: Sequence[float]) -> _Inliers:
-    """Fewer than `_MIN_EPISODE_COUNT` values cannot show that a deviation is isolated."""
-    median = statistics.median(values)
-    deviations = sorted(abs(value - median) for value in values)
-    scale = abs(median) + deviations[-1 - (len(values) + 1) // 4]
-    max_deviation = _IMPLAUSIBLE_RATIO * scale if scale else math.inf
-    if len(values) >= _MIN_EPISODE_COUNT and deviations[-2]:
-        max_deviation = min(max_deviation, _ISOLATED_RATIO * deviations[-2])
-    errors = [value - median for value in values if abs(value - median) <= max_deviation]
-    offset = sum(errors) / len(errors)
-    variance = sum((error - offset) * (error - offset) for error in errors) / len(errors)
-    return _Inliers(median, max_deviation, median + offset, variance)
 
 
 def _convert_return(episode_return: float) -> float:
@@ -58,14 +27,10 @@ class ReturnCheck:
     """
 
     def __init__(self) -> None:
-        self._returns: deque[float] = deque(maxlen=_AVERAGED_EPISODE_COUNT)
-        """The reference's latest returns, including the outliers that `_mean` and `_variance` omit."""
-        self._remaining_count = 0
-        """Counts down the episodes of a refusal and then those of the trial that follows it."""
-        self._mean = self._variance = self._cumulative_drop = self._fallback_return = 0.0
-        self._policy_advantage = 0.0
-        self._fallback_returns: list[float] = []
-        """These two are of the running trial's complete pairs."""
+        self._episode_count = self._remaining_count = 0
+        """The second counts down the episodes of a refusal and then those of the trial that follows it."""
+        self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
+        self._fallback_return = self._fallback_sum = 0.0
         self._keeps_reference = False
         """True if a return is missing or an episode partial. A lasting drop then repeats the trial."""
         self._delay_count = 0
@@ -91,16 +56,39 @@ class ReturnCheck:
         """
         episode_return = _convert_return(episode_return)
         if self._remaining_count:
-            self._record_trial_episode(episode_return, is_partial)
+            self._keeps_reference |= is_partial
+            if is_partial and self._is_refused:
+                episode_return = math.nan
+            if not self.allows_policy:
+                self._fallback_return, self._is_fallback_partial = episode_return, is_partial
+            elif math.isfinite(advantage := episode_return - self._fallback_return):
+                self._policy_advantage += advantage + self._pair_margin
+                self._fallback_sum += self._fallback_return
+            else:
+                self._keeps_reference = True
+                if math.isfinite(episode_return) and not self._is_fallback_partial:
+                    self._delay_count = _REFUSAL_EPISODE_COUNT
+            self._remaining_count -= 1
+            if self._remaining_count == _TRIAL_EPISODE_COUNT:
+                self._policy_advantage = -sys.float_info.min  # without a complete pair, the refusal stays
+            elif self._remaining_count == 0:
+                self._is_refused = self._policy_advantage < 0
+                if self._is_refused:
+                    self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
+                if self._remaining_count or not self._keeps_reference:
+                    self._episode_count = self._delay_count = 0
+                    self._min_mean = -math.inf if self._is_refused else self._fallback_sum / _PAIR_COUNT
+                self._policy_advantage = self._fallback_sum = self._pair_margin = 0.0
+                self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
             return
-        if len(self._returns) >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
+        if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
             drop = (self._mean - episode_return) / (math.sqrt(self._variance) + 1e-12)
             self._cumulative_drop = max(self._cumulative_drop + min(drop, _MAX_DROP) - _DRIFT_ALLOWANCE, 0.0)
         if self._cumulative_drop == 0:
             self.record_reference(episode_return)
         self._delay_count = max(self._delay_count - 1, 0)
         self._decline_delay_count = max(self._decline_delay_count - 1, 0)
-        has_declined = len(self._returns) == _AVERAGED_EPISODE_COUNT and self._mean < self._min_mean
+        has_declined = self._episode_count == _AVERAGED_EPISODE_COUNT and self._mean < self._min_mean
         if self._delay_count:
             self._cumulative_drop = min(self._cumulative_drop, _TRIAL_THRESHOLD)
         elif self._cumulative_drop > _TRIAL_THRESHOLD:
@@ -112,58 +100,11 @@ class ReturnCheck:
 
     def record_reference(self, episode_return: float) -> None:
         """Call it after each episode in which the device had no policy or no permission to act."""
-        if math.isnan(episode_return := _convert_return(episode_return)):
-            return
-        was_full = len(self._returns) == _AVERAGED_EPISODE_COUNT
-        self._returns.append(episode_return)
-        inliers = _summarize_inliers(self._returns)
-        if not was_full or math.sqrt(self._variance) > _RECOMPUTATION_RATIO * inliers.max_deviation:
-            self._mean, self._variance = inliers.mean, inliers.variance
-        elif abs(episode_return - inliers.median) <= inliers.max_deviation:
-            weight, error = 1 / _AVERAGED_EPISODE_COUNT, episode_return - self._mean
+        if math.isfinite(episode_return := _convert_return(episode_return)):
+            self._episode_count = min(self._episode_count + 1, _AVERAGED_EPISODE_COUNT)
+            weight, error = 1 / self._episode_count, episode_return - self._mean
             self._mean += weight * error
             self._variance = (1 - weight) * (self._variance + weight * error * error)
-        if len(self._returns) == _AVERAGED_EPISODE_COUNT:
-            self._min_mean = max(self._min_mean, self._mean - _DRIFT_ALLOWANCE * math.sqrt(self._variance))
-
-    def _record_trial_episode(self, episode_return: float, is_partial: bool) -> None:
-        """Record an episode of a trial, or of the refusal before it."""
-        if is_partial and self._is_refused:
-            episode_return = math.nan
-        if self._remaining_count > _TRIAL_EPISODE_COUNT:
-            self.record_reference(episode_return)  # stays the reference if an incomplete trial is won
-        elif not self.allows_policy:
-            self._fallback_return, self._is_fallback_partial = episode_return, is_partial
-        elif math.isfinite(advantage := episode_return - self._fallback_return):
-            self._policy_advantage += advantage + self._pair_margin
-            self._fallback_returns.append(self._fallback_return)
-            self._keeps_reference |= is_partial or self._is_fallback_partial
-        else:
-            self._keeps_reference = True
-            if math.isfinite(episode_return) and not self._is_fallback_partial:
-                self._delay_count = _REFUSAL_EPISODE_COUNT
-        self._remaining_count -= 1
-        if self._remaining_count == 0:
-            self._end_trial()
-
-    def _end_trial(self) -> None:
-        """Every pair counts, because a policy's gain or harm may lie in a few episodes."""
-        self._is_refused = self._policy_advantage < 0
-        if self._is_refused:
-            self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
-        if self._is_refused or not self._keeps_reference:
-            self._min_mean = -math.inf if self._is_refused else self._estimate_fallback_mean()
-            self._returns.clear()
-            self._delay_count = 0
-        # Without a complete pair of unequal returns, a refusal continues.
-        self._policy_advantage = -sys.float_info.min if self._is_refused else 0.0
-        self._fallback_returns, self._pair_margin = [], 0.0
-        self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
-
-    def _estimate_fallback_mean(self) -> float:
-        """Return the trial's median if it has an outlier, which would otherwise prevent the next trial."""
-        returns = self._fallback_returns
-        inliers = _summarize_inliers([*self._returns, *returns])
-        if any(abs(value - inliers.median) > inliers.max_deviation for value in returns):
-            return statistics.median(returns)
-        return sum(returns) / len(returns)
+            if self._episode_count == _AVERAGED_EPISODE_COUNT:
+                limit = self._mean - _DRIFT_ALLOWANCE * math.sqrt(self._variance)
+                self._min_mean = max(self._min_mean, limit)

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import queue
 import threading
 import time
 from collections.abc import Iterator
@@ -117,22 +118,27 @@ class AgentRuntime:
     def __enter__(self) -> Self:
         if self._is_stopping.is_set():
             raise FleetgradError("this AgentRuntime has exited and cannot be entered again; create a new one")
+        first_poll_result = queue.SimpleQueue[list[Transmission]]()
+        transmissions = []
         try:
-            self._start_threads()
+            self._start_threads(first_poll_result)  # before the poll, which reserves part of `byte_budget`
+            with self._log_failure():
+                transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
         except BaseException:
             self._is_stopping.set()
             self._resources.close()
             raise
+        finally:
+            first_poll_result.put(transmissions)
         return self
 
-    def _start_threads(self) -> None:
+    def _start_threads(self, first_poll_result: queue.SimpleQueue[list[Transmission]]) -> None:
         for worker in self._workers:
             worker.start_thread()  # the process may be at its task limit by the first callback
-        transmissions = []
-        with self._log_failure():
-            transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
         name = f"agent {self._agent.identity.name}"
-        self._thread = threading.Thread(target=self._run_agent, args=[transmissions], name=name, daemon=True)
+        self._thread = threading.Thread(
+            target=self._run_agent, args=[first_poll_result], name=name, daemon=True
+        )
         self._thread.start()
 
     def __exit__(self, *exception: object) -> None:
@@ -180,7 +186,8 @@ class AgentRuntime:
         self._is_online = any(route.is_routable() for route in self._transport.routes)
         return self._agent.poll(_read_clock(), self._is_online)
 
-    def _run_agent(self, first_transmissions: list[Transmission]) -> None:
+    def _run_agent(self, first_poll_result: queue.SimpleQueue[list[Transmission]]) -> None:
+        first_transmissions = first_poll_result.get()
         while not self._is_stopping.is_set():
             self._store.clear_timeout()
             with self._log_failure():
