@@ -19,7 +19,7 @@ The others have the gain that a good schedule kept in 40 buildings of `year.toml
 | Age limit, and partial from the first reward of the other side (rejected) | 0.12, 0.98 | 0.18, 0.76 | 0.891 | 0.858 |
 | Age limit, and partial from the fourth episode | 0.11, 0.99 | 0.15, 0.92 | 0.956 | 0.888 |
 
-All rows but the first include the fix of [setpoint-1](setpoint-1-reward-outlier.md).
+All rows but the first include the first attempt at [setpoint-1](setpoint-1-reward-outlier.md), which was undone. The tester's script gives 23 without it too.
 
 **Test.** `test_fallback_rewards_of_another_season_do_not_hide_a_harmful_policy` in tests/agent/test_return_check.py.
 

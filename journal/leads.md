@@ -52,7 +52,6 @@ A lead is a suspicion that no script has shown. The source is the area of the mo
 | Tests | `test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_large_scale` once got `SUPERSEDED` | Repeated in 9 of 9 runs with four clusters on two cores. Its rounds of 1 s then lack their four rows, and pause as they should |
 | `chain` | A trial's own backup restores without `--allow-running-original` while the real cluster runs | Reproduced twice. No harm was shown |
 | `chain` | `cluster move`, or a certificate rotation, before a restore | Not tried |
-| `outlier` | At the task limit, a hung HTTP connection to every replica withheld a stop for over 60 s after the link recovered | Seen once. Up to 1,500 s by reading |
 | `outlier` | 10 of 108 simulated restart patterns exceed the byte budget, such as 10,000 bytes with a restart every 10 minutes | Open, as recorded-18 |
 | `sync` | Slow syncs of 2 to 9 s on the leader: no replica served in about a fifth of the polls, with or without cluster-1's fix | Open. One trial each |
 | `sync` | A snapshot over a narrow link, long CPU starvation, and a flood over HTTP | Not tried |

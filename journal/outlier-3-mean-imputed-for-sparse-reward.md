@@ -5,7 +5,7 @@ Found by a model tester on a live cluster, as a regression of [setpoint-2](setpo
 **Cause.** Without a recent episode of equal length, each missing zero became a share of the terminal reward, and a missing terminal reward became zero. Both widened the spread of the returns.
 
 **Fix.** `ReturnEstimator` imputes the median. The episode has no return if a recent episode had a reward that outweighed its others at the same distance from the start or the end.
-The share is now 0.13; [outlier-1](outlier-1-trial-ignores-frequent-harm.md) has the table.
+The share is now 0.22. It was 0.13 while the check omitted outliers, as in the table of [outlier-1](outlier-1-trial-ignores-frequent-harm.md). The remainder is [trial-2](trial-2-median-imputed-for-few-rewards.md).
 
 **Test.** `test_harmful_policy_is_refused_with_missing_sparse_rewards` in tests/agent/test_return_check.py.
 

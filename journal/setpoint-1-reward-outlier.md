@@ -5,14 +5,15 @@ Found by a model tester on a live cluster. After one reward of ±1e6, a harmful 
 **Cause.** `ReturnCheck` and `fg_return_check` added any finite return to the mean and the variance. A trial summed its returns, so one value could also decide it,
 make the harmful returns the reference, and set the limit of a decline. A return near the largest double made the state NaN.
 
-**Fix.** In Python and C, one function finds the outliers of a list. [outlier-1](outlier-1-trial-ignores-frequent-harm.md) narrowed its rule, and has the current figures. The tables below are of the first rule.
+**Still open.** Only a magnitude above 1e150 counts as missing, so the state stays finite. Three attempts to omit smaller outliers each refused good policies or accepted harmful ones in plain use, and were undone.
 
-- The reference keeps its last 32 returns, and omits their outliers. Until it has 32, and whenever its standard deviation is far above the outliers' limit, it is recomputed from them. So it also recovers from a long run of wrong values.
-- The limit of a decline omits an outlier, so the next trial corrects one that an outlier won.
-- A refusal's returns become the reference, which stays if an incomplete trial ends the refusal.
-- A magnitude above 1e150 counts as missing.
+| Failed attempt | What it broke without any wrong reward |
+|---|---|
+| 4873426: an outlier is six times as far from the median as three quarters of the values. The reference omits it, and it cannot decide a trial | [outlier-1](outlier-1-trial-ignores-frequent-harm.md) and [outlier-2](outlier-2-trial-ignores-event-gain.md) |
+| f908da4: the reference omits a return that is three times as far from the median as all others, or 1,000 times the usual magnitude | [trial-1](trial-1-rare-events-omitted.md) |
+| The rule of 1,000 times alone | trial-1's cases with quiet days near zero |
 
-No stored state is affected: `Actor` and the C program do not save the check.
+Neither magnitude nor recurrence separates a wrong reward from a real event. Firmware knows its reward's range, and can record NaN outside it.
 
 **Rejected without a trial.** Clipping the error to some standard deviations never leaves a variance of 0, and lets repeated outliers raise it exponentially.
 The median of a trial's pairs would refuse a policy that gains on one day of four.
@@ -21,22 +22,7 @@ The table has the share of 600 runs in which a harmful policy acted in over half
 
 | Error | 0 | 2 | 5 | 15 | 50 | 1e6 |
 |---|---|---|---|---|---|---|
-| Before | 0 | 0.008 | 0.172 | 0.218 | 0.218 | 0.285 |
-| After | 0 | 0.003 | 0.002 | 0 | 0 | 0 |
+| 93ea693, whose rule is the current one | 0 | 0.008 | 0.172 | 0.218 | 0.218 | 0.285 |
+| 4873426 | 0 | 0.003 | 0.002 | 0 | 0 | 0 |
 
-On a live cluster, the policy then acted on 23 days.
-
-**Still open.** One wrong reward can decide one trial. Two of similar size within 32 episodes count as real, unless they are 1,000 times the usual magnitude.
-Both have an expected-failure test in tests/known_issues/test_controller.py.
-
-**Test.** The five tests of outliers at the end of tests/agent/test_return_check.py. tests/c_client/test_return_check.py compares C with Python on returns with 2% and 30% outliers.
-
-**Cost.** Rare large returns that are real no longer widen the standard deviation, so they start more trials. In 100 held-out buildings of `year.toml` over 730 days, with the default schedule as the policy:
-
-| | Gain kept without a drift | Harm left after a drift to 1 | To -0.6 | After a step to 1 |
-|---|---|---|---|---|
-| Before | 0.960 | 0.183 | 0.184 | 0.131 |
-| After | 0.954 | 0.123 | 0.117 | 0.124 |
-
-With returns of 0 or 1, a policy that succeeds in 80% of episodes against the fallback's 50% acts in 0.965 of them, not 0.983.
-An outlier in the trial after a refusal can extend it by 40 episodes. `fg_return_check` grows by about 300 bytes.
+**Test.** `test_return_that_would_overflow_the_variance_counts_as_missing` in tests/agent/test_return_check.py. The tests of tests/known_issues/test_controller.py whose reason is setpoint-1 are expected to fail.
