@@ -55,3 +55,12 @@ def test_restore_ignores_a_test_cluster_that_still_has_the_path_of_the_original(
     restore_in_place(cluster, backup_directory)
     cluster.run_command("agents", "revoke", "a")
     assert cluster.restore_backup(backup_directory, operators=[])["reapplied_revocation_count"] == 0
+
+
+@expect_failure("copies-2: a clone at the original's path writes the same copies as the original")
+def test_restore_ignores_a_deleted_clone_that_had_the_path_of_the_original(cluster):
+    backup_directory = create_backup(cluster)
+    shutil.copytree(move_cluster(cluster), cluster.operators[0])
+    cluster.run_command("agents", "revoke", "a")
+    shutil.rmtree(cluster.root / "cluster")
+    assert cluster.restore_backup(backup_directory, operators=[])["reapplied_revocation_count"] == 0

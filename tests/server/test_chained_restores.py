@@ -225,12 +225,14 @@ def run_discarded_cluster(cluster, backup_directory, options, commands):
     shutil.rmtree(cluster.root / "cluster")
 
 
+@pytest.mark.parametrize("starts_without_receipts", [False, True])
 @pytest.mark.parametrize("has_skips", [False, True])
 @pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 20))])
-def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips):
+def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips, starts_without_receipts):
     """Each restore gets only the previous cluster's directory, or only the user's copies.
 
     With `has_skips`, discarded clusters use the same path, and only their receipts may be named.
+    With `starts_without_receipts`, a first attempt has no --receipts, and must refuse or lose nothing.
     """
     rng, backup_directories, discarded_names = random.Random(seed), [], set()
     for restore_index in range(5):
@@ -245,7 +247,7 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips):
         expected_state, backup_directory = cluster.read_state(), rng.choice(backup_directories)
         moved_directory = move_cluster(cluster, f"moved-{restore_index}")
         passes_directory = rng.random() < 0.5
-        if passes_directory and not (has_skips and rng.random() < 0.75):
+        if passes_directory and not (has_skips and rng.random() < 0.75) and not starts_without_receipts:
             delete_copies(cluster)
         options = ["--receipts", moved_directory] if passes_directory else create_copy_options(cluster)
         options += ["--skip-failed-receipts"] * has_skips
@@ -257,7 +259,12 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips):
             commands = [generate_command(cluster, rng) for _ in range(5)]
             run_discarded_cluster(cluster, backup_directory, options, commands)
             discarded_names |= {path.name for path in cluster.root.glob("state/**/*.msgpack")} - old_names
-        report = restore_in_place(cluster, backup_directory, *options)
+        report = None
+        if starts_without_receipts:
+            with contextlib.suppress(InputError):
+                key_options = [option for option in options if option == "--replace-server-key"]
+                report = restore_in_place(cluster, backup_directory, *key_options)
+        report = report or restore_in_place(cluster, backup_directory, *options)
         assert cluster.read_state() == expected_state
         for failure in report["skipped_receipts"]:
             assert "has later receipts" in failure or any(name in failure for name in discarded_names)

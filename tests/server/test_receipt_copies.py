@@ -1,5 +1,6 @@
 """A restore names the copies that may be of another cluster, and a skipped receipt stays skipped."""
 
+import re
 import shutil
 
 import pytest
@@ -16,6 +17,7 @@ from tests.server.test_chained_restores import (
     restore_in_place,
     run_discarded_cluster,
 )
+from tests.server.test_receipts import create_rotation
 from tests.server.test_restored_epochs import CHANGES, list_fractions, set_rollout
 
 cluster, advance_clock = test_restored_epochs.cluster, test_restored_epochs.advance_clock
@@ -126,3 +128,75 @@ def test_unrelated_cluster_at_the_source_path_does_not_fail_the_restore(cluster,
     other_cluster.run_command("agents", "enrol", other_cluster.write_devices({"c": "north"}))
     report = cluster.restore_backup(backup_directory, "--receipts", moved_directory, operators=[])
     assert report["reapplied_revocation_count"] == 1
+
+
+@pytest.mark.parametrize(
+    ("is_renamed", "test_options"), [(False, []), (True, []), (False, ["--replace-server-key"])]
+)
+def test_skipped_copy_is_not_applied_by_another_account(cluster, monkeypatch, is_renamed, test_options):
+    backup_directory, expected_state = create_backup(cluster), cluster.read_state()
+    move_cluster(cluster)
+    run_discarded_cluster(cluster, backup_directory, test_options, [("agents", "revoke", "a")])
+    run_discarded_cluster(cluster, backup_directory, [*test_options, "--skip-failed-receipts"], [])
+    options = create_copy_options(cluster)
+    if is_renamed:
+        options[1] = options[1].rename(cluster.root / "saved-copies")
+    monkeypatch.setenv("XDG_STATE_HOME", str(cluster.root / "other-state"))
+    pattern = "an earlier restore skipped it: the revocation of 'a'"
+    check_change_is_named_and_skipped(
+        cluster, backup_directory, pattern, expected_state, *options, *test_options
+    )
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_revocation_that_a_trial_skipped_does_not_return_with_its_backup(cluster, is_deleted):
+    backup_directory, expected_state = create_backup(cluster), cluster.read_state()
+    move_cluster(cluster)
+    run_discarded_cluster(cluster, backup_directory, [], [("agents", "revoke", "a")])
+    restore_in_place(cluster, backup_directory, "--skip-failed-receipts", "--allow-running-original")
+    trial_backup_directory = create_backup(cluster, "trial-backup")
+    if is_deleted:
+        shutil.rmtree(cluster.root / "cluster")
+    cluster.restore_backup(trial_backup_directory, operators=[])
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_stop_and_skips_of_a_trial_do_not_apply_to_the_backup_of_the_original(cluster, is_deleted):
+    backup_directory = create_backup(cluster)
+    original_directory = move_cluster(cluster)
+    run_discarded_cluster(cluster, backup_directory, [], [("agents", "revoke", "a")])
+    options = ["--receipts", original_directory, *create_copy_options(cluster)]
+    cluster.restore_backup(backup_directory, *options, "--allow-running-original", operators=[])
+    expected_state, expected_head_index = cluster.read_state(), cluster.archive.head_index
+    restore_in_place(cluster, backup_directory, "--skip-failed-receipts", "--allow-running-original")
+    if is_deleted:
+        shutil.rmtree(cluster.root / "cluster")
+    cluster.restore_backup(backup_directory, *options, operators=[])
+    assert expected_state[0]["a"].is_revoked
+    assert (cluster.read_state(), cluster.archive.head_index) == (expected_state, expected_head_index)
+
+
+def test_receipt_that_no_restore_named_can_be_passed_later(cluster, advance_clock):
+    backup_directory = create_backup(cluster)
+    move_cluster(cluster)
+    restore_in_place(cluster, backup_directory)
+    advance_clock(600)
+    set_rollout(cluster, 0.5)
+    shutil.rmtree(cluster.root / "cluster")
+    assert restore_in_place(cluster, backup_directory)["skipped_receipts"] == []
+    advance_clock(7200)
+    with pytest.raises(InputError, match=r"may be from a test or a clone.*the rollout change") as error:
+        cluster.restore_backup(backup_directory, operators=[])
+    copy_directory = re.search(r"--receipts (\S+)\)", str(error.value))[1]
+    cluster.restore_backup(backup_directory, "--receipts", copy_directory, operators=[])
+    assert 0.5 in [fraction for _, fraction in list_fractions(cluster)]
+
+
+def test_change_that_a_skipped_change_superseded_is_also_skipped(cluster):
+    backup_directory, expected_state = create_backup(cluster), cluster.read_state()
+    move_cluster(cluster)
+    run_discarded_cluster(cluster, backup_directory, [], [create_rotation("b"), create_rotation("b")])
+    run_discarded_cluster(cluster, backup_directory, ["--skip-failed-receipts"], [])
+    options = create_copy_options(cluster)
+    check_change_is_named_and_skipped(cluster, backup_directory, "the key of 'b'", expected_state, *options)

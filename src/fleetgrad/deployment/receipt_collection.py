@@ -6,6 +6,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.deployment.backup import BackupSource
 from fleetgrad.deployment.receipt_order import order_receipts
@@ -17,6 +19,7 @@ from fleetgrad.server.admin.client.receipts import (
     Receipt,
     create_receipt_name,
     describe_unlistable_copies,
+    is_copy_directory,
     list_copy_directories,
     parse_bundle_version,
     read_all_receipts,
@@ -37,7 +40,7 @@ class ReceiptFiles(NamedTuple):
     omitted_receipts: Mapping[Path, Receipt] = {}
     """This user's copies that are not applied, because they were not passed or are in `skipped_names`."""
     skipped_names: frozenset[str] = frozenset()
-    """The receipts that a restore in the backup's history, or the newest passed one, did not apply."""
+    """The receipts that a restore in the backup's history, or the newest passed one, has skipped."""
 
 
 def _is_source_present(source: BackupSource) -> bool:
@@ -104,7 +107,12 @@ def _read_directories(
     A damaged file is no failure if an intact one has its name, here or in `read_paths`.
     """
     results = [read_receipts(path, public_keys) for path in directories]
-    receipts = {path: receipt for receipts, _ in results for path, receipt in receipts.items()}
+    receipts = {
+        path: receipt
+        for receipts, _ in results
+        for path, receipt in receipts.items()
+        if not (receipt.restore and receipt.restore.is_trial) or archive.has_version(receipt.version)
+    }
     unique_paths = {path.name: path for path in sorted(receipts, key=lambda path: not _is_bundled(path))}
     versions = {path: parse_bundle_version(path) for path in {path.parent for path in receipts}}
     replayed_paths = {path for path, version in versions.items() if version and archive.has_version(version)}
@@ -166,7 +174,9 @@ def _describe_source_omissions(
     expected_items = dict.fromkeys(_list_renamed_directories(source_path), passed_items)
     expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
     for path, items in expected_items.items():
-        own_files = {p: r for p, r in read_receipts(path, public_keys)[0].items() if not _is_bundled(p)}
+        own_files = {
+            p: r for p, r in read_receipts(path, public_keys)[0].items() if not (_is_bundled(p) or r.restore)
+        }
         if _has_unread_changes(archive, own_files, items, bool(directories)):
             failures.append(
                 f"{source_path}, which took the backup, has changed, and {path} has later receipts"
@@ -188,6 +198,23 @@ def _list_skipped_names(receipts: Iterable[Receipt]) -> frozenset[str]:
     """Return those of the newest restore among `receipts`, which include the ones that it inherited."""
     records = {receipt.version: receipt.restore for receipt in receipts if receipt.restore}
     return frozenset(records[max(records)].skipped_names if records else ())
+
+
+def _list_skipped_copies(archive: Archive, paths: Sequence[Path], public_keys: Sequence[bytes]) -> list[Path]:
+    """Return those of the skipped `paths` that are copies. A cluster's own directory overrides a skip.
+
+    A renamed directory of copies is identified by the `RestoreRecord` in it that skipped the receipt.
+    """
+    names = {
+        directory: _list_skipped_names(_read_directories(archive, [directory], public_keys).receipts.values())
+        for directory in set(map(get_containing_directory, paths))
+        if not is_copy_directory(directory)
+    }
+    return [
+        path
+        for path in paths
+        if (directory := get_containing_directory(path)) not in names or path.name in names[directory]
+    ]
 
 
 def collect_receipts(
@@ -228,11 +255,9 @@ def collect_receipts(
     # A restore's own receipt is only a stop, which is safe to apply.
     receipts |= {path: r for path, r in copies.items() if r.restore and path.name not in skipped_names}
     # One directory of copies has the receipts of every cluster that used its path.
-    resolved_directories = {directory.resolve() for directory in copy_directories}
+    skipped_paths = [path for path in receipts if path.name in skipped_names]
     omitted_receipts = {path: r for path, r in copies.items() if path not in receipts} | {
-        path: receipt
-        for path, receipt in receipts.items()
-        if path.name in skipped_names and get_containing_directory(path).resolve() in resolved_directories
+        path: receipts[path] for path in _list_skipped_copies(archive, skipped_paths, all_keys)
     }
     return ReceiptFiles(
         {path: receipt for path, receipt in receipts.items() if path not in omitted_receipts},
@@ -260,17 +285,25 @@ def save_receipts(
         write_file_durably(directory / TRIAL_FILE, restore_receipt.version.to_bytes(8))
         # In a bundle, the receipts of an earlier trial would lose their mark.
         receipts = {path: r for path, r in receipts.items() if not path.with_name(TRIAL_FILE).exists()}
-    else:
+    if not is_trial or (restore_receipt.restore and restore_receipt.restore.skipped_names):
         receipts = receipts | {Path(create_receipt_name(public_key, restore_receipt)): restore_receipt}
     if receipts:
         write_bundle(directory, public_key, restore_receipt.version, receipts)
 
 
 def copy_saved_receipts(cluster_directory: Path, public_key: bytes) -> None:
-    """Copies are stored by path, so `cluster_directory` must be the final one."""
+    """Copies are stored by path, so `cluster_directory` must be the final one.
+
+    Of a trial, only the `RestoreRecord` is copied, which the restore of the trial's backup needs.
+    """
     directory = _get_receipts_directory(cluster_directory)
     for path in directory.parent.glob(BUNDLE_PATTERN):
-        write_copy(path, directory, public_key)
+        if not (directory / TRIAL_FILE).exists():
+            write_copy(path.name, path.read_bytes(), directory, public_key)
+            continue
+        for receipt_path, receipt in read_all_receipts(directory)[0].items():
+            if receipt.restore and receipt.version == parse_bundle_version(path):
+                write_copy(receipt_path.name, msgspec.msgpack.encode(receipt), directory, public_key)
 
 
 def remove_trial_receipts(archive: Archive, files: ReceiptFiles) -> ReceiptFiles:

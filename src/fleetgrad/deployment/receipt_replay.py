@@ -277,13 +277,13 @@ def _list_late_revocations(archive: Archive, files: ReceiptFiles, receipts: list
     ]
 
 
-def _describe_omitted_receipts(
+def _find_omitted_changes(
     archive: Archive,
     files: ReceiptFiles,
     applied_receipts: list[Receipt],
     backup_state: State,
     unix_time: float,
-) -> list[str]:
+) -> list[tuple[Receipt, str]]:
     backup_unix_time = archive.entries.read_entry(backup_state.head_index).unix_time
     earlier_receipts, epochs = order_receipts(files.omitted_receipts.values(), backup_state)
     changes = [
@@ -294,6 +294,10 @@ def _describe_omitted_receipts(
     changes += [(receipt, "the rollout change") for receipt in epochs[0] if receipt.rollout]
     for epoch in epochs[1:]:
         changes += find_lost_shares(archive, epoch, backup_unix_time, unix_time)
+    return changes
+
+
+def _describe_omitted_changes(files: ReceiptFiles, changes: list[tuple[Receipt, str]]) -> list[str]:
     skipped_ids = {id(r) for path, r in files.omitted_receipts.items() if path.name in files.skipped_names}
     return _describe_failures(
         files, [change for change in changes if id(change[0]) in skipped_ids], "an earlier restore skipped it"
@@ -302,6 +306,28 @@ def _describe_omitted_receipts(
         [change for change in changes if id(change[0]) not in skipped_ids],
         "it may be from a test or a clone (if not, pass its directory or --receipts {directory})",
     )
+
+
+def _list_new_skipped_names(
+    files: ReceiptFiles, applied_receipts: dict[Path, Receipt], changes: list[tuple[Receipt, str]]
+) -> set[str]:
+    """Return the unapplied receipts of each epoch of which a failure names one of `changes`.
+
+    A failure names only the last change of a value, so the superseded ones must be skipped with it.
+    """
+    receipts = {
+        path: receipt
+        for path, receipt in (*files.receipts.items(), *files.omitted_receipts.items())
+        if path not in applied_receipts and path.name not in files.replayed_names
+    }
+    names = {id(receipt): path.name for path, receipt in receipts.items()}
+    named_ids = {id(receipt) for receipt, _ in changes}
+    return {
+        names[id(receipt)]
+        for epoch in split_into_epochs(receipts.values())
+        if not named_ids.isdisjoint(map(id, epoch))
+        for receipt in epoch
+    }
 
 
 def replay_receipts(
@@ -349,7 +375,10 @@ def replay_receipts(
         for path, receipt in files.receipts.items()
         if id(receipt) in replayed_ids or not (id(receipt) in abandoned_ids or path.name in old_skipped_names)
     }
-    found_names = files.skipped_names | {path.name for path in (*files.receipts, *files.omitted_receipts)}
+    omitted_changes = _find_omitted_changes(archive, files, receipts, backup_state, unix_time)
+    skipped_names = files.skipped_names | _list_new_skipped_names(
+        files, applied_receipts, abandoned_changes + omitted_changes
+    )
     return Replay(
         find_rollback_source(archive, receipts),
         len(replayer.enrolled_names),
@@ -361,7 +390,7 @@ def replay_receipts(
         + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it")
         + _describe_failures(files, abandoned_changes, "an earlier cluster ran after its cluster's restore")
         + _describe_failures(files, replaced_keys, "--replace-server-key is not given")
-        + _describe_omitted_receipts(archive, files, receipts, backup_state, unix_time),
+        + _describe_omitted_changes(files, omitted_changes),
         applied_receipts,
-        sorted(found_names - {path.name for path in applied_receipts}),
+        sorted(skipped_names - {path.name for path in applied_receipts}),
     )

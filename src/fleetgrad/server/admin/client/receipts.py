@@ -9,6 +9,7 @@ import glob
 import hashlib
 import logging
 import os
+import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -42,7 +43,9 @@ class RestoreRecord(msgspec.Struct, frozen=True):
     device_digest: bytes
     """Of every device's name, key, labels and quarantine."""
     skipped_names: list[str] = []
-    """Of the receipts that this restore, or one that it continues, found and did not apply."""
+    """Of the receipts that this restore, or one that it continues, skipped with --skip-failed-receipts."""
+    is_trial: bool = False
+    """If True, the record counts only for a backup that continues this restore."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -96,6 +99,12 @@ def list_copy_directories(server_public_keys: Sequence[bytes], directory: Path |
     return [root / match for root in roots for match in sorted(glob.glob(name, root_dir=root))]
 
 
+def is_copy_directory(directory: Path) -> bool:
+    """Return True if the name of `directory` is a result of `_hash_path`, for any user."""
+    pattern = f"[0-9a-f]{{{2 * _CHECKSUM_SIZE}}}"
+    return any(re.fullmatch(pattern, path.name) for path in (directory, directory.resolve()))
+
+
 def describe_unlistable_copies(server_public_keys: Sequence[bytes]) -> list[str]:
     """Describe the errors that make `list_copy_directories` omit directories."""
     failures = []
@@ -109,14 +118,12 @@ def describe_unlistable_copies(server_public_keys: Sequence[bytes]) -> list[str]
     return failures
 
 
-def write_copy(path: Path, directory: Path, server_public_key: bytes) -> None:
+def write_copy(name: str, content: bytes, directory: Path, server_public_key: bytes) -> None:
     """`directory` is the receipts directory. The copy is optional, since a service may have no home."""
-    if not (directory / TRIAL_FILE).exists():
-        try:
-            copy_directory = _get_copies_root(server_public_key) / _hash_path(directory)
-            write_file_durably(copy_directory / path.name, path.read_bytes())
-        except (OSError, RuntimeError) as error:
-            logger.warning("cannot copy %s (%s); set XDG_STATE_HOME to a writable directory", path, error)
+    try:
+        write_file_durably(_get_copies_root(server_public_key) / _hash_path(directory) / name, content)
+    except (OSError, RuntimeError) as error:
+        logger.warning("cannot copy %s (%s); set XDG_STATE_HOME to a writable directory", name, error)
 
 
 def create_receipt_name(server_public_key: bytes, receipt: Receipt) -> str:
@@ -125,9 +132,10 @@ def create_receipt_name(server_public_key: bytes, receipt: Receipt) -> str:
 
 
 def write_receipt(directory: Path, server_public_key: bytes, receipt: Receipt) -> None:
-    path = directory / create_receipt_name(server_public_key, receipt)
-    write_file_durably(path, msgspec.msgpack.encode(receipt))
-    write_copy(path, directory, server_public_key)
+    name, content = create_receipt_name(server_public_key, receipt), msgspec.msgpack.encode(receipt)
+    write_file_durably(directory / name, content)
+    if not (directory / TRIAL_FILE).exists():
+        write_copy(name, content, directory, server_public_key)
 
 
 def write_bundle(
