@@ -264,6 +264,8 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips, s
             with contextlib.suppress(InputError):
                 key_options = [option for option in options if option == "--replace-server-key"]
                 report = restore_in_place(cluster, backup_directory, *key_options)
+            if not has_skips:  # only the copies have the recent shares that an earlier attempt omitted
+                options += create_copy_options(cluster)
         report = report or restore_in_place(cluster, backup_directory, *options)
         assert cluster.read_state() == expected_state
         for failure in report["skipped_receipts"]:
