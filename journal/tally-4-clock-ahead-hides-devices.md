@@ -9,15 +9,14 @@ Found by a model tester, as a gap in the fix of count-4. Five devices got a perm
 In case 2, the collector expired leases and report gaps by its own clock alone.
 
 **Fix.** A worker also saves each age without downtimes. A negative downtime reduces an age down to that minimum.
-An admin process sends its time with its reports, and leases, gaps and restores expire by the lower median of the replicas' clocks.
+An admin process sends its time with its reports, and leases, gaps and restores expire by the earliest of the replicas' clocks.
 
-**Options that failed.** With the earliest clock, one slow replica extends the leases that every other replica counts. Rejected by reading: ignoring downtimes shows devices as online after a long outage.
+**Options that failed.** The median clock hid devices ([median-1](median-1-slow-clock-hides-devices.md)). Rejected by reading: ignoring downtimes shows devices as online after a long outage.
 
 **Test.** `test_uncollected_runs_with_a_clock_ahead_do_not_shorten_a_lease` and `test_collector_whose_clock_is_ahead_expires_leases_by_the_clock_of_a_peer` in tests/server/test_missing_reports.py.
-The tester's script now gives 5 and 5 on every replica, in 5 runs of case 1 and 1 run of case 2.
+With the median clock, the tester's script gave 5 and 5 on every replica, in 5 runs of case 1 and 1 run of case 2.
 
-pilot-4's test has a second peer with a right clock, and the same assertion. With only the slow peer, its expired lease would last 7000 s longer.
+**Cost.** If one replica's clock is slow, every replica counts leases for longer by that clock's error. The worker's file has 9 more bytes per device before compression.
 
-**Cost.** A replica that has heard from only one peer, whose clock is slow, counts leases for longer by that clock's error. The worker's file has 9 more bytes per device before compression.
-
-**Limits, by reading.** Case 2 remains if most clocks are ahead, or if no peer's admin process has answered since the restart. `is_online` and `agents suspects` use the replica's own clock.
+**Still open.** Case 2 remains if all clocks are ahead, or until a peer's admin process has answered after the restart. The replica then has no other time, and its state equals that after a real outage of 100 hours.
+`test_clock_ahead_hides_no_device_without_the_time_of_a_peer` in tests/known_issues/test_operator.py is expected to fail. `is_online` and `agents suspects` use the replica's own clock.

@@ -25,3 +25,17 @@ def test_device_that_lost_the_reply_with_a_rollback_lacks_it(tmp_path, monkeypat
     for _ in range(2):  # the unchanged `highest_version_seen` shows that no reply arrived
         coordinator.clients[0].request(**fields)
     assert replica.count_devices() == (0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tally-4: a clock step resembles an outage")
+def test_clock_ahead_hides_no_device_without_the_time_of_a_peer(tmp_path, monkeypatch):
+    replica = Replica(tmp_path, monkeypatch)
+    replica.set_rollout(1.0)
+    replica.fetch_policy(0)
+    replica.reports.save_rows()
+    replica.worker.save_reports()
+    replica.offset_seconds = replica.worker_offset_seconds = 3600 * 100
+    replica.start_worker()
+    replica.start_collector()
+    replica.set_rollout(0.0)
+    assert replica.count_devices() == (1, 0)

@@ -74,8 +74,6 @@ def test_reports_of_a_restarted_worker_come_from_a_peer_and_become_no_newer(repo
 
 def test_peer_whose_clock_was_set_back_replaces_no_newer_report(reports, tmp_path, monkeypatch):
     async def fetch_bytes(url):
-        if url.startswith("/correct"):
-            return ReportBatch("", b"", unix_time=time.time())
         with monkeypatch.context() as patch:
             patch.setattr(
                 f"{DeviceReports.__module__}.time", SimpleNamespace(time=lambda: time.time() - 7000)
@@ -83,7 +81,7 @@ def test_peer_whose_clock_was_set_back_replaces_no_newer_report(reports, tmp_pat
             response = await reports.serve_records(make_mocked_request("GET", url))
         return msgspec.msgpack.decode(response.body, type=ReportBatch)
 
-    copy = DeviceReports(tmp_path / "other", [], fetch_bytes, ["/peer", "/correct"])
+    copy = DeviceReports(tmp_path / "other", [], fetch_bytes, ["/peer"])
     copy.add_records(np.array([(2, 600, 0x600, REFUSING, 0)], REPORT_RECORD).tobytes(), time.time())
     asyncio.run(copy.collect_reports())
     assert list_activities(copy)[1:3] == [("refusing", True), ("off", False)]

@@ -87,7 +87,7 @@ class Replica:
 
     def summarize_devices(self):
         asyncio.run(self.reports.collect_reports())
-        gaps, unix_time = self.reports.list_gaps(), self.reports.get_median_time()
+        gaps, unix_time = self.reports.list_gaps(), self.reports.get_earliest_time()
         bounds = self.history.update_bounds(self.coordinator.archive, gaps, unix_time)
         return RolloutCensus(self.reports).update_summary(self.coordinator.archive, bounds)
 
@@ -199,6 +199,16 @@ def test_collector_whose_clock_is_ahead_expires_leases_by_the_clock_of_a_peer(re
     replica.start_worker()
     replica.start_collector()
     assert_lease_ends_after(replica, LEASE_SECONDS, 3 if is_crash else 1)
+
+
+def test_collector_whose_clock_is_behind_its_peers_hides_no_device(replica):
+    replica.offset_seconds = replica.worker_offset_seconds = -3600 * 100
+    replica.peer_urls = ["peer-1", "peer-2"]
+    replica.reports.save_rows()
+    replica.start_collector()
+    replica.set_rollout(1.0)
+    replica.fetch_policy(0)
+    assert_lease_ends_after(replica, LEASE_SECONDS, 1)
 
 
 def count_mixed_firmware_after_a_lease(replica, fault=None, is_revoked=False):

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import statistics
 import threading
 import time
 import zlib
@@ -160,10 +159,10 @@ class DeviceReports:
         elif url in self._worker_urls:
             self._silent_urls.add(url)
 
-    def get_median_time(self) -> float:
-        """Return the Unix time for expiring leases. Of 2 clocks, the earlier one hides no acting device."""
+    def get_earliest_time(self) -> float:
+        """Return the Unix time for expiring leases. Any replica's clock may be ahead."""
         peer_times = (time.monotonic() + offset for offset in self._peer_clock_offsets.values())
-        return statistics.median_low([time.time(), *peer_times])
+        return min([time.time(), *peer_times])
 
     def list_gaps(self) -> list[ReportGap]:
         return self._coverage.list_gaps(self._silent_urls)
@@ -227,11 +226,12 @@ class DeviceReports:
         row_count, unix_time = int(agent_indexes.max(initial=0)) + 1, time.time()
         rows, spans = (_extend_array(array, row_count)[agent_indexes] for array in (self._rows, bounds.spans))
         ages, has_report = unix_time - rows["unix_time"], rows["unix_time"] > 0
-        min_lease_time = self.get_median_time() - LEASE_SECONDS
-        is_expired = (rows["unix_time"] < min_lease_time) & (rows["release"] >= _FIRST_LEASE_RELEASE)
-        rows["activity"][is_expired] = DeviceActivity.OFF
-        is_permitted = rows["activity"] >= PERMISSION_FLAG
+        min_lease_time = self.get_earliest_time() - LEASE_SECONDS
+        has_lease = rows["release"] >= _FIRST_LEASE_RELEASE
+        is_expired = has_lease & (rows["unix_time"] < min_lease_time)
+        is_permitted = ~is_expired & (rows["activity"] >= PERMISSION_FLAG)
         rows["activity"] %= PERMISSION_FLAG
+        rows["activity"][has_lease & (ages > LEASE_SECONDS) & ~is_permitted] = DeviceActivity.OFF
         is_in_gap = _precedes_entry(rows, spans["end_index"], spans["end_time"])
         lacks_rollback = _precedes_entry(rows, bounds.rollback_index, bounds.rollback_time) & np.where(
             is_in_gap & (is_expired | ~has_report), spans["first_index"] < bounds.rollback_index, has_report

@@ -140,7 +140,7 @@ class Monitor:
 
     async def update_lease_bounds(self) -> LeaseBounds:
         async with self._permissions_lock:
-            gaps, unix_time = self._reports.list_gaps(), self._reports.get_median_time()
+            gaps, unix_time = self._reports.list_gaps(), self._reports.get_earliest_time()
             return await self._reader.run_query(self._permissions.update_bounds, gaps, unix_time)
 
     async def _update_census(self) -> None:
