@@ -1,5 +1,6 @@
 """Units of prices and meter readings, as a setting, a header or a cell states them."""
 
+import calendar
 import math
 import re
 import unicodedata
@@ -23,9 +24,11 @@ PRICE_UNITS: Units = (
     | {"mills": ("currency", 0.001)}
     | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
 )
+_PER = r" ?(?:/|per\b|an?\b) ?"
+_PERIOD = r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
 _SUBUNIT = (
     rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
-    r"(?! ?(?:/|per\b|a\b)(?! ?[km]?wh\b))"
+    rf"(?!(?:{_PER}(?!unit|[km]?wh)\w+)?{_PER}{_PERIOD})"
 )
 _TITLE_UNIT_PATTERN = re.compile(
     r"\S{1,10} ?(?:/|per) ?[km]?wh\b"
@@ -33,8 +36,18 @@ _TITLE_UNIT_PATTERN = re.compile(
     rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?",
     re.IGNORECASE,
 )
-_FOLLOWING_AMOUNT = r".*?(?<!\d)(?<!\d[:./-])(?!(?:19|20)\d\d\b)\d+(?:\.\d+)?(?![:./-]?\d|[ -]?(?:min|hour))"
-"""A later number on the same line that is not a year, a date, a time or a duration."""
+_YEAR = r"20[1-9]\d\b"
+_MONTH = rf"\b(?:{'|'.join([*calendar.month_name[1:], *calendar.month_abbr[1:]])}|sept)\b"
+_DAY = r"(?<![\d.])\d\d?(?:st|nd|rd|th)?\b"
+_NON_AMOUNT_PATTERN = re.compile(
+    rf"{_DAY} {_MONTH}|{_MONTH} {_DAY}(?=,? {_YEAR})|[\d.]+ ?%|\b[a-z]{{1,2}}\d\b", re.IGNORECASE
+)
+"""A day with a month's name, a percentage, or a code such as DK1."""
+_FOLLOWING_AMOUNT = (
+    rf"[)\]]? ?[:=] *(?!{_YEAR})\d"
+    rf"|.*?(?<!\d)(?<!\d[:./-])(?!{_YEAR})\d+(?:\.\d+)?(?![:./-]?\d|[ -]?(?:min|minute|hour)s?\b)"
+)
+"""A number after a colon, or a later one on the line that is not a year, a date, a time or a duration."""
 
 
 def create_suffix_pattern(units: Units) -> str:
@@ -43,6 +56,7 @@ def create_suffix_pattern(units: Units) -> str:
 
 
 def _abbreviate_energy_units(text: str) -> str:
+    text = re.sub(r"(?i)\b([km]w)/h\b", r"\1h", text)
     return re.sub(
         r"(?i)\b(?:(?:(k)(?:ilo)?|(m)(?:ega)?)[ -]?)?w(?:att)?[ ·-]?h(?:ours?|rs?)\b", r"\1\2wh", text
     )
@@ -52,10 +66,12 @@ def find_title_units(title: str) -> dict[str, bool]:
     """Return the phrases of `title` that state a unit, and whether each may belong to another amount."""
     text, phrases = _abbreviate_energy_units(title), dict[str, bool]()
     for match in _TITLE_UNIT_PATTERN.finditer(text):
+        suffix = text[match.end() :]
         has_amount = (
             re.search(r"(?<![\d/-])(?!(19|20)\d\d\b)\d+ ?\Z", text[: match.start()])
             or re.search(r"(?i)\d|^[(\[](?!.*wh)", match[0])  # "(cents)" can follow any charge
-            or re.match(_FOLLOWING_AMOUNT, text[match.end() :])
+            or re.match(_FOLLOWING_AMOUNT, _NON_AMOUNT_PATTERN.sub("", suffix))
+            or (not match[0].lower().endswith("wh") and re.match(rf"(?i){_PER}(?!unit|[km]?wh)\w", suffix))
         )
         phrase = re.sub(r"\d", " ", match[0])
         phrases[phrase] = phrases.get(phrase, True) and bool(has_amount)
