@@ -226,6 +226,34 @@ def test_submit_keeps_a_fault_that_the_last_fetch_could_not_save(device):
     assert session.fault == 2
 
 
+@pytest.mark.parametrize("fetch_count", [1, 3])
+@pytest.mark.parametrize("unwritten_names", [["report"], ["report", "session"]], ids=["0.6.0", "read_only"])
+def test_submit_does_not_repeat_an_outdated_report(device, unwritten_names, fetch_count):
+    update_job(device.world, PROVISIONED)
+    fetch_policy(device)
+    earlier_files = {name: (device.state_directory / name).read_bytes() for name in unwritten_names}
+    for _ in range(fetch_count):
+        fetch_policy(device, "--fault", "2")
+    for name, content in earlier_files.items():
+        (device.state_directory / name).write_bytes(content)
+    for seed in range(2):
+        assert device.submit_gradient(device.write_gradient(seed, device.world.version)).status == 0
+        (session,) = device.world.gateways[0].list_sessions()
+        assert session.fault == 2
+
+
+def test_second_submit_after_a_fetch_records_the_stop_that_it_receives(device):
+    update_job(device.world, PROVISIONED)
+    for _ in range(2):
+        fetch_policy(device)
+    device.submit_gradient(device.write_gradient(0, device.world.version))
+    (session,) = device.world.gateways[0].list_sessions()
+    assert session.is_permitted
+    device.world.commit_entry(create_rollout(0.0))
+    device.submit_gradient(device.write_gradient(1, device.world.version))
+    assert not session.is_permitted
+
+
 def test_submit_without_activity_records_the_stop_that_it_receives(device):
     update_job(device.world, PROVISIONED)
     for _ in range(2):

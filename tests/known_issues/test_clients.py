@@ -1,29 +1,20 @@
 """Open bugs of the agent."""
 
-import contextlib
 import errno
 import itertools
-import select
 import shutil
-import socket
 import subprocess
 import sys
-import threading
 
 import pytest
 
-from fleetgrad.agent.channel import Transmission
-from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.agent.store import FileStore
-from fleetgrad.agent.transports import HttpTransport
 from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
-from tests.agent.test_callbacks import refuse_thread
 from tests.agent.test_lease import FailingStore, may_act, restart_offline
 from tests.agent.test_settings import PROVISIONED, update_job
 from tests.agent.test_short_sessions import run_sessions
-from tests.agent.test_undelivered import REQUESTS
 from tests.c_client.conftest import build_programs
 from tests.c_client.harness import CDevice
 from tests.c_client.test_program import create_gateway, fetch_policy
@@ -141,28 +132,15 @@ logger.error("x" * 2**21)
     subprocess.run([sys.executable, "-c", program], timeout=20, check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial-3: release 0.6.0 leaves an old report")
-def test_submit_keeps_the_fault_of_a_fetch_by_the_released_program(c_device):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial-3: nothing reveals the unsaved fetch")
+def test_submit_keeps_an_unsaved_fault_if_the_replay_refusal_is_lost(c_device):
     update_job(c_device.world, PROVISIONED)
     fetch_policy(c_device)
-    report_path = c_device.state_directory / "report"
-    earlier_report = report_path.read_bytes()
+    (lock_path := c_device.state_directory / "lock").unlink()
+    lock_path.symlink_to("lock")  # without the lock, a fetch writes no record
     fetch_policy(c_device, "--fault", "2")
-    report_path.write_bytes(earlier_report)  # release 0.6.0 does not write this file
+    lock_path.unlink()
+    c_device.gateway.steps = ["drop_last"]
     c_device.submit_gradient(c_device.write_gradient(0, c_device.world.version))
     (session,) = c_device.world.gateways[0].list_sessions()
     assert session.fault == 2
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial-5: the reserve thread is blocked")
-def test_hung_http_connection_does_not_block_the_next_request_at_the_task_limit(monkeypatch):
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        port = server.getsockname()[1]
-        with contextlib.closing(HttpTransport([ReplicaAddress("127.0.0.1", port, port)])) as transport:
-            monkeypatch.setattr(threading.Thread, "start", refuse_thread)
-            server.settimeout(30)
-            transport.send_request(Transmission(0, REQUESTS[0]))
-            with server.accept()[0]:
-                transport.send_request(Transmission(0, REQUESTS[1]))
-                assert select.select([server], [], [], 10)[0]

@@ -103,10 +103,25 @@ static void send_datagram(udp_connection *connection, const uint8_t *datagram, s
     freeaddrinfo(addresses);
 }
 
+/* Binds the report to the next request's counter. A submit discards the report if another request may have
+ * replaced the cluster's copy: that of release 0.6.0, or of a fetch that could not write. */
+static void update_report(udp_connection *connection) {
+    state_store *store = connection->store;
+    report_record *report = store->report;
+    if (!report->is_recorded)
+        return;
+    if (!store->is_fetch && (connection->is_replayed || report->last_counter != store->session->last_counter))
+        report->is_recorded = false;
+    report->last_counter = store->session->last_counter + 1;
+    save_report(store);
+}
+
 static void send_request(udp_connection *connection, fg_request *request) {
     session_record *session = connection->store->session;
     if (session->last_counter == UINT32_MAX)
         exit_with_error("counter=%" PRIu32 " cannot increase", session->last_counter);
+    update_report(connection);
+    connection->is_replayed = false;
     request->counter = ++session->last_counter;
     request->highest_version_seen = session->highest_version_seen;
     if (request->highest_version_seen < connection->downloaded_version)
@@ -261,6 +276,7 @@ static void handle_refusal(udp_connection *connection, const fg_reply *refusal, 
         schedule_retry(retry, 0, false);
         break;
     case FG_REFUSAL_REPLAYED:
+        connection->is_replayed = true;
         if (refusal->refusal_value > session->last_counter)
             session->last_counter = refusal->refusal_value;
         schedule_retry(retry, 0, false);

@@ -21,6 +21,7 @@ typedef struct {
     const provisioning *device;
     state_store *store;
     bool omits_report; /* A replica of a release before 0.6.0 has refused it. */
+    bool is_replayed;  /* A REPLAYED refusal has arrived since the last request. */
     fg_lease lease;
     bool has_earlier_policy; /* An earlier command saw a version that a rollback can affect. */
     size_t rollback_reply_count;

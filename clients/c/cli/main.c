@@ -176,12 +176,9 @@ static void record_report(state_store *store, const command_options *options) {
         fault = (uint8_t)parse_unsigned("fault", options->fault, UINT8_MAX);
     if (options->activity)
         activity = (uint8_t)parse_unsigned("activity", options->activity, FG_ACTIVITY_FAULTY);
-    if (store->report->is_recorded && fault == store->report->fault && activity == store->report->activity)
-        return;
     store->report->fault = fault;
     store->report->activity = activity;
     store->report->is_recorded = true;
-    save_report(store);
 }
 
 int main(int argument_count, char **arguments) {

@@ -121,9 +121,14 @@ static void *load_record(state_store *store, const char *path, size_t size, cons
     return record;
 }
 
-static bool save_record(const state_store *store, const char *path, void *record, size_t size) {
+static bool write_record(const state_store *store, const char *path, void *record, size_t size,
+                         bool is_required) {
     compute_checksum(record, size, ((record_header *)record)->checksum);
-    return !store->is_memory_only && replace_file(path, record, size, !store->is_fetch);
+    return !store->is_memory_only && replace_file(path, record, size, is_required);
+}
+
+static bool save_record(const state_store *store, const char *path, void *record, size_t size) {
+    return write_record(store, path, record, size, !store->is_fetch);
 }
 
 /* Versions and outcomes are valid in one cluster only, and the holder of a leaked key can forge them. */
@@ -242,7 +247,7 @@ bool save_revocation(state_store *store) {
 }
 
 bool save_report(state_store *store) {
-    bool is_saved = save_record(store, store->report_path, store->report, sizeof *store->report);
+    bool is_saved = write_record(store, store->report_path, store->report, sizeof *store->report, false);
     /* A submit would replace the cluster's copy with the outdated report. Deletion needs no free block. */
     if (!is_saved && !store->is_memory_only && unlink(store->report_path) != 0 && errno != ENOENT)
         report_file_error("delete", store->report_path, false);

@@ -49,6 +49,7 @@ typedef struct {
 typedef struct {
     record_header header;
     uint8_t fault, activity, is_recorded;
+    uint32_t last_counter; /* If the session's differs, a request that is not recorded here was sent. */
 } report_record;
 
 enum {
