@@ -238,7 +238,7 @@ def limit_thread_starts(monkeypatch, max_count):
     return threads
 
 
-@pytest.mark.parametrize("max_count", range(6))
+@pytest.mark.parametrize("max_count", range(5))
 def test_failed_start_releases_the_state_directory_and_its_threads(tmp_path, monkeypatch, max_count):
     identity = create_identity(World(SMALL_SPEC))
     identity = replace(identity, replicas=identity.replicas * 2)

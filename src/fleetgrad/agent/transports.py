@@ -5,11 +5,9 @@ import http.client
 import queue
 import selectors
 import socket
-import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
-from functools import partial
+from collections.abc import Sequence
 from typing import Protocol
 
 from fleetgrad.agent.channel import (
@@ -22,19 +20,16 @@ from fleetgrad.agent.channel import (
     get_icmp_error_size,
 )
 from fleetgrad.agent.identity import ReplicaAddress
-from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.route import Endpoint, Route
 from fleetgrad.agent.undelivered import Undelivered, open_udp_socket, read_undelivered
-from fleetgrad.protocol.codec import EXCHANGE_PATH, DecodeError, split_datagrams
+from fleetgrad.protocol.codec import DecodeError, split_datagrams
 from fleetgrad.protocol.envelope import read_own_nonce, read_request_nonce
-from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, MAX_PARTS_PER_REQUEST
+from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
 
 _MAX_READ_COUNT = 64
 _FIRST_RETRANSMISSION_SECONDS = 6.0
 _RETRANSMITTED_HEADER_SIZE = 240
-_MAX_QUEUED_EXCHANGE_COUNT = 8
-_MAX_RESPONSE_SIZE = MAX_PARTS_PER_REQUEST * (2 + MAX_DATAGRAM_SIZE)
 
 logger = get_logger(__name__)
 
@@ -140,24 +135,17 @@ class UdpTransport:
 
 
 class HttpTransport:
-    """One connection and thread per exchange: the gateway or a NAT drops an idle one within a window.
-
-    Each replica also has a reserve thread, which runs its exchanges in order while no other thread can start.
-    """
+    """One connection per exchange: the gateway or a NAT drops an idle one within a window."""
 
     def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
+        from fleetgrad.agent.http_client import HttpClient  # asyncio would add 2 MB to an agent over UDP
+
         self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
         self._replicas = replicas
         self.routes = [Route(replica.host, replica.http_port) for replica in replicas]
         self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
-        self._reserve_queues = [queue.SimpleQueue[Callable[[], None] | None]() for _ in replicas]
-        try:
-            for exchanges in self._reserve_queues:
-                threading.Thread(target=_run_queued_exchanges, args=[exchanges], daemon=True).start()
-        except RuntimeError:  # the process is at its task limit
-            self.close()
-            raise
+        self._client = HttpClient()
 
     @property
     def has_reply(self) -> bool:
@@ -167,12 +155,7 @@ class HttpTransport:
         replica_index, datagram = transmission
         endpoints = _choose_endpoints(self.routes[replica_index], datagram)
         for endpoint in endpoints:
-            exchange = partial(self._run_exchange, *transmission, endpoint)
-            try:
-                threading.Thread(target=exchange, daemon=True).start()
-            except RuntimeError:  # the process is at its task limit
-                if (exchanges := self._reserve_queues[replica_index]).qsize() < _MAX_QUEUED_EXCHANGE_COUNT:
-                    exchanges.put(exchange)
+            self._client.start_task(self._run_exchange(*transmission, endpoint))
         if len(endpoints) > 1:
             self._retransmitted_sizes.put(len(datagram) + sum(self.overhead))
 
@@ -186,20 +169,21 @@ class HttpTransport:
         return sum(self._retransmitted_sizes.get() for _ in range(self._retransmitted_sizes.qsize()))
 
     def close(self) -> None:
-        """Exchanges in flight end by themselves."""
-        for exchanges in self._reserve_queues:
-            exchanges.put(None)
+        self._client.close()
 
-    def _run_exchange(self, replica_index: int, datagram: bytes, endpoint: Endpoint) -> None:
+    async def _run_exchange(self, replica_index: int, datagram: bytes, endpoint: Endpoint) -> None:
         route, nonce = self.routes[replica_index], read_own_nonce(datagram)
         start_time, replies = time.monotonic(), []
         try:
-            replies = split_datagrams(_post_request(self._replicas[replica_index], endpoint, datagram))
+            body = await self._client.post_request(self._replicas[replica_index], endpoint, datagram)
+            replies = split_datagrams(body)
             route.record_reply(nonce, endpoint.address)
         except (OSError, http.client.HTTPException, DecodeError) as error:
             logger.info("no reply from address=%s: %r", endpoint.address, error)
             if route.record_undelivered(nonce) and isinstance(error, ConnectionRefusedError):
                 self._replies.put(Undelivered(datagram))
+        except Exception:  # no caller reads the task's result
+            logger.exception("the HTTP exchange with address=%s failed", endpoint.address)
         # TCP hides its retransmissions. Its timer doubles, so count one each time that the duration doubles.
         retransmission_count = int(
             (time.monotonic() - start_time) / _FIRST_RETRANSMISSION_SECONDS
@@ -210,33 +194,9 @@ class HttpTransport:
             self._replies.put(reply)
 
 
-def _run_queued_exchanges(exchanges: queue.SimpleQueue[Callable[[], None] | None]) -> None:
-    while exchange := exchanges.get():
-        try:
-            exchange()
-        except Exception:  # no thread could replace this one
-            logger.exception("an HTTP exchange failed")
-
-
 def _choose_endpoints(route: Route, datagram: bytes) -> list[Endpoint]:
     try:
         return route.choose_endpoints(read_own_nonce(datagram))
     except OSError as error:
         logger.info("cannot resolve host=%s: %s", route.host, error)
         return []
-
-
-def _post_request(replica: ReplicaAddress, endpoint: Endpoint, datagram: bytes) -> bytes:
-    host = f"[{replica.host}]" if ":" in replica.host else replica.host
-    # HTTPConnection would add a header, and send the body in a segment of its own.
-    header = f"POST {EXCHANGE_PATH} HTTP/1.1\r\nHost: {host}:{replica.http_port}\r\n"
-    header += f"Content-Length: {len(datagram)}\r\n\r\n"
-    with socket.socket(endpoint.family) as connection:
-        connection.settimeout(MAX_ROUND_TRIP_SECONDS)
-        connection.connect(endpoint.address)
-        connection.sendall(header.encode() + datagram)
-        with http.client.HTTPResponse(connection) as response:
-            response.begin()
-            if response.status != http.HTTPStatus.OK:
-                raise http.client.HTTPException(f"status={response.status}")
-            return response.read(_MAX_RESPONSE_SIZE)
