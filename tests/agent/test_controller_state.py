@@ -114,6 +114,26 @@ def convert_to_release_0_6_0(directory):
         store.write(path.name, document)
 
 
+@pytest.mark.parametrize("start_time", [24 * 5 + 8, 24 * 10 + 8, 8], ids=["next_day", "later", "earlier"])
+def test_second_upgrade_ignores_the_state_from_before_a_firmware_rollback(tmp_path, start_time):
+    choose_setpoints(create_controller(tmp_path, BASIS), -5, 24 * 4 + 8, 21)
+    earlier_state = (tmp_path / "control-state").read_bytes()
+    controller = create_controller(tmp_path, BASIS)
+    for hour_offset, override in enumerate([None, None, 23]):
+        expected = choose_setpoints(controller, 32, start_time + hour_offset, override)
+    convert_to_release_0_6_0(tmp_path)
+    (tmp_path / "control-state").write_bytes(earlier_state)
+    assert choose_setpoints(create_controller(tmp_path, BASIS), 32, start_time + 3, 23) == expected
+
+
+def test_restart_after_an_upgrade_keeps_an_override_that_no_day_has_logged(tmp_path):
+    choose_setpoints(create_controller(tmp_path, BASIS), -5, 8)
+    convert_to_release_0_6_0(tmp_path)
+    for hour in (9, 10):
+        create_controller(tmp_path, BASIS).choose_setpoint(None, None, hour, Readings(24, -5, 0), 12)
+    assert choose_setpoints(create_controller(tmp_path, BASIS), 32, 24, 12) == (26, 12)
+
+
 @pytest.mark.parametrize("is_upgrade", [False, True])
 @pytest.mark.parametrize(
     ("outdoors", "overrides", "indoor", "expected"),

@@ -1,7 +1,9 @@
 """A controller's durable state: its latest days, last call and best version. No disk failure raises."""
 
+import json
 import math
 import threading
+import zlib
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -42,9 +44,12 @@ class DayLog:
         self._has_recorded = False
         self._writer: threading.Thread | None = None
         self._unsaved_documents: dict[str, Document] = {}
+        self._legacy_checksums: dict[int, int] = {}
+        """By sequence, of the days that a release up to 0.6.0 saved. It never updates `control-state`."""
         names = map(_get_file_name, range(LOG_DAY_COUNT))
         records = filter(None, (self._read_document(name, self._decode_day) for name in names))
         self._records = sorted(records, key=lambda record: record.sequence)
+        self._legacy_checksum = self._legacy_checksums.get(self._records[-1].sequence) if self else None
 
     def __len__(self) -> int:
         return len(self._records)
@@ -92,10 +97,17 @@ class DayLog:
         return record if is_adjacent and math.isfinite(record.setpoints[hour - 1]) else None
 
     def read_control_state(self) -> ControlState | None:
-        return self._read_document("control-state", ControlState.from_document)
+        """Return None if the file is absent or damaged, or if an earlier release has logged a call since."""
+
+        def decode_state(document: Document) -> ControlState | None:
+            is_current = self._legacy_checksum in (None, document.get("legacy_checksum"))
+            return ControlState.from_document(document) if is_current else None
+
+        return self._read_document("control-state", decode_state)
 
     def save_control_state(self, state: ControlState) -> None:
-        self._write_document("control-state", state.to_document())
+        document = state.to_document() | {"legacy_checksum": self._legacy_checksum}
+        self._write_document("control-state", document)
 
     def save_day(self, record: DayRecord) -> None:
         self._write_document(_get_file_name(record.sequence), record.to_document())
@@ -124,6 +136,8 @@ class DayLog:
     def _decode_day(self, document: Document) -> DayRecord:
         record = DayRecord.from_document(document)
         record.select_mode(self._nameplate, record.is_heating)
+        if "is_heating_forecast" not in document:
+            self._legacy_checksums[record.sequence] = zlib.crc32(json.dumps(document).encode())
         return record
 
     def _read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:
