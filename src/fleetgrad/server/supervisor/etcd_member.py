@@ -38,6 +38,7 @@ from fleetgrad.server.supervisor.non_voter import NonVoterDetector
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.recovery import (
     Action,
+    StartDecision,
     decide_start,
     find_archive_gap,
     find_defect,
@@ -138,6 +139,7 @@ class EtcdMember:
         self._external_fault = ""
         self._probe_time = -float("inf")
         self._catch_up_index = 0
+        self._prefers_rejoin = False
         self._is_identity_adopted = False
         self.report = ReplicaReport(
             config.name,
@@ -258,6 +260,7 @@ class EtcdMember:
             or await self._find_stall(status)
         )
         if self.report.is_verified_voter:
+            self._watchdog.record_recovery()
             await restore_peer_urls(self._etcd, self._config, peers)
             if self.report.etcd_role is EtcdRole.LEADER:
                 with contextlib.suppress(EtcdError):  # the rejoining replica may remove it first
@@ -329,7 +332,7 @@ class EtcdMember:
         is_disk_replaced = saved.disk_id != known.disk_id and self._marker_save_time > -float("inf")
         marker = saved if is_disk_replaced else known
         marker = replace(marker, progress=merge_progress([self.report, *peers]))
-        defect = marker.defect or await self._find_runtime_defect(peers)
+        defect = marker.defect or self._find_runtime_defect(peers)
         if not self._process.is_running:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
         marker = replace(marker, defect=defect)
@@ -344,22 +347,29 @@ class EtcdMember:
             with contextlib.suppress(OSError):
                 await self._save_marker(marker)
 
-    async def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
+    def _find_runtime_defect(self, peers: Sequence[ReplicaReport]) -> str:
         """Return evidence of corruption, but only while the others can replace this member.
 
         A cause that all replicas share, such as a broken etcd release, must not discredit all disks.
         """
-        if not self._can_be_replaced(peers):
-            return ""
-        if self._watchdog.fails_repeatedly and not self._process.is_running:
-            if await self._find_external_fault(peers):
-                return ""
-            try:  # A peer whose disk has just hung still reports its role.
+        is_damaged = self._verifier.state is DatabaseState.DAMAGED
+        return "etcd's database is damaged" if is_damaged and self._can_be_replaced(peers) else ""
+
+    async def _decide_start(self, peers: Sequence[ReplicaReport]) -> StartDecision:
+        """Prefer a rejoin for a member that fails repeatedly, but only while the others can replace it.
+
+        That is no evidence of a lost entry, so it is neither saved nor reported, and the disk may resume.
+        """
+        if not (self._watchdog.fails_repeatedly and self._can_be_replaced(peers)):
+            self._prefers_rejoin = False
+        elif not self._prefers_rejoin and not await self._find_external_fault(peers):
+            with contextlib.suppress(EtcdError):  # A peer whose disk has just hung still reports its role.
                 await self._connect_to_quorum(peers).confirm_revision(_SLOW_WRITE_TIMEOUT_SECONDS)
-            except EtcdError:
-                return ""
-            return "etcd exits or hangs repeatedly"
-        return "etcd's database is damaged" if self._verifier.state is DatabaseState.DAMAGED else ""
+                self._prefers_rejoin = True
+        report = self.report
+        if self._prefers_rejoin and not report.marker.defect:
+            report = replace(report, marker=replace(report.marker, defect="etcd exits or hangs repeatedly"))
+        return decide_start(report, peers, len(self._config.replicas))
 
     async def _find_external_fault(self, peers: Sequence[ReplicaReport]) -> str:
         """Return why etcd would fail whatever its directory holds, or an empty string."""
@@ -421,7 +431,7 @@ class EtcdMember:
         """Start etcd if that cannot lose a committed entry. Return the reason for the decision."""
         if fault := await self._key_check.find_fault(peers):
             return fault
-        action, reason = decide_start(self.report, peers, len(self._config.replicas))
+        action, reason = await self._decide_start(peers)
         if action is Action.WAIT and self._has_peer_disk:
             return (
                 f"{self.report.marker.defect}; if two volumes were swapped, swap them back and restart; "

@@ -10,7 +10,10 @@ from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, Replica
 from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 
 _FAILURE_WINDOW_SECONDS = 300.0
-_MAX_FAILURE_COUNT = 2
+_MAX_CONSECUTIVE_FAILURE_COUNT = 2
+"""Failures between which the member did not become a verified voter."""
+_MAX_FAILURE_COUNT = 5
+"""All failures. Damage can also crash a verified member, for example at each compaction."""
 _STALL_TIMEOUT_SECONDS = 15.0
 _MIN_TRANSFER_BYTES = 150_000
 """Within `_STALL_TIMEOUT_SECONDS`. Heartbeats and probes alone stay below it."""
@@ -188,18 +191,28 @@ class TransferMeter:
 class Watchdog:
     def __init__(self) -> None:
         self._failure_times: list[float] = []
+        self._consecutive_failure_count = 0
         self._stall_start: tuple[float, int] | None = None
         self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
 
     @property
     def fails_repeatedly(self) -> bool:
-        return len(self._list_recent_failures()) >= _MAX_FAILURE_COUNT
+        """Whether restarts do not help. A rejoin is the last resort, since it discards a vote."""
+        failure_count = len(self._list_recent_failures())
+        return (
+            failure_count >= _MAX_FAILURE_COUNT
+            or min(failure_count, self._consecutive_failure_count) >= _MAX_CONSECUTIVE_FAILURE_COUNT
+        )
 
     def _list_recent_failures(self) -> list[float]:
         return [t for t in self._failure_times if time.monotonic() - t < _FAILURE_WINDOW_SECONDS]
 
     def record_failure(self) -> None:
         self._failure_times = [*self._list_recent_failures(), time.monotonic()]
+        self._consecutive_failure_count += 1
+
+    def record_recovery(self) -> None:
+        self._consecutive_failure_count = 0
 
     def clear_failures(self) -> None:
         self._failure_times = []
