@@ -102,3 +102,33 @@ def test_etcd_that_crashes_again_just_after_the_disk_of_a_peer_hangs_is_restarte
         cluster.commit_entries(5, [B], timeout_seconds=40)
     cluster.assert_recovered()
     assert cluster.get_member_id(B) == member_id
+
+
+def crash_etcd(cluster, name):
+    """Abort a verified member, and wait for the start of the next process."""
+    start_count = cluster.wait_for_report(name, lambda r: r.is_verified_voter).processes["etcd"].start_count
+    cluster.signal_process(name, "etcd", signal.SIGABRT)
+    cluster.wait_for_report(name, lambda report: report.processes["etcd"].start_count > start_count)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_member_that_recovers_between_two_crashes_keeps_its_vote(cluster):
+    move_leadership(cluster, A)
+    member_id = cluster.get_member_id(B)
+    for _ in range(2):
+        crash_etcd(cluster, B)
+    with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
+        cluster.commit_entries(5, [B], timeout_seconds=40)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) == member_id
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_member_that_crashes_after_each_verification_rejoins(cluster):
+    member_id = cluster.get_member_id(B)
+    for _ in range(5):
+        crash_etcd(cluster, B)
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) != member_id

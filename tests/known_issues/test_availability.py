@@ -39,7 +39,7 @@ def test_version_follows_each_of_six_restarts_within_30_seconds():
     assert [trial["first_version_seconds"] <= 30 for trial in trials] == [True] * 6
 
 
-@pytest.mark.xfail(strict=False, reason="quorum-6, backlog-3: copies fill the link; a race decides how many")
+@pytest.mark.xfail(strict=False, reason="quorum-6: copies fill the link; a race decides how many")
 @run_in_private_network
 def test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog(tmp_path):
     with StorageCluster(tmp_path / "cluster") as cluster:

@@ -18,6 +18,7 @@ from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_etcd_client
 from fleetgrad.server.cpu_wait import CpuWaitMeter
 from fleetgrad.server.supervisor.data_directory import create_foreign_data_error
+from fleetgrad.server.supervisor.duplicate_messages import DuplicateDetector
 from fleetgrad.server.supervisor.etcd_command import build_etcd_command, build_etcd_environment
 from fleetgrad.server.supervisor.etcd_probes import (
     fetch_cluster_version,
@@ -57,6 +58,8 @@ from fleetgrad.server.supervisor.reports import (
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.tcp_reset import (
     count_received_bytes,
+    list_outbound_inodes,
+    reset_connections,
     reset_connections_at_exit,
     set_connection_timeouts,
 )
@@ -69,6 +72,8 @@ from fleetgrad.server.supervisor.watchdog import (
     TransferMeter,
     Watchdog,
     get_commit_index,
+    get_last_index,
+    get_leader_index,
 )
 from fleetgrad.storage.commit_log import CommitLog, CorruptLogError
 from fleetgrad.storage.etcd_client import (
@@ -131,6 +136,8 @@ class EtcdMember:
         self._hang_watchdog = HangWatchdog()
         self._log_watchdog = LogWatchdog()
         self._transfer_meter = TransferMeter()
+        self._reconnection_meter = TransferMeter(_SLOW_WRITE_TIMEOUT_SECONDS)
+        self._duplicate_detector = DuplicateDetector()
         self._wait_meter = CpuWaitMeter()
         self._archive_watchdog = ArchiveWatchdog()
         self._connection_watchdog = ConnectionWatchdog(
@@ -234,8 +241,14 @@ class EtcdMember:
         await self._kill_if_hung(status, peers)
         await self._stop_if_stalled(status, peers)
         self._set_peer_timeouts()
+        self._discard_duplicate_messages(peers)
         is_blocked = await self._is_blocked(status)
-        if self._process.is_running and await self._needs_new_connections(is_blocked, peers):
+        is_stalled = not self._detect_backlog_transfer(peers) and is_blocked
+        if (
+            self._process.is_running
+            and await self._needs_new_connections(is_stalled, peers)
+            and not self._detect_backlog_transfer(peers)  # It may have begun during that check's write.
+        ):
             logger.warning("stopping etcd: its connections have not recovered from a partition")
             if pid := self._process.get_report().pid:
                 reset_connections_at_exit(pid)
@@ -259,8 +272,9 @@ class EtcdMember:
             or voter_count_problem
             or await self._find_stall(status)
         )
-        if self.report.is_verified_voter:
+        if self._verifier.state is DatabaseState.VERIFIED:
             self._watchdog.record_recovery()
+        if self.report.is_verified_voter:
             await restore_peer_urls(self._etcd, self._config, peers)
             if self.report.etcd_role is EtcdRole.LEADER:
                 with contextlib.suppress(EtcdError):  # the rejoining replica may remove it first
@@ -273,6 +287,24 @@ class EtcdMember:
             set_connection_timeouts(
                 pid, self._peer_ports, max(_MIN_PEER_TIMEOUT_MS, 2 * self._config.election_timeout_ms)
             )
+
+    def _count_peer_bytes(self) -> dict[int, int]:
+        pid = self._process.get_report().pid
+        return count_received_bytes(pid, self._peer_ports) if pid else {}
+
+    def _detect_backlog_transfer(self, peers: Sequence[ReplicaReport]) -> bool:
+        is_receiving = self._reconnection_meter.detect_transfer(self._count_peer_bytes())
+        return is_receiving and get_last_index(self.report) < get_leader_index(peers)
+
+    def _discard_duplicate_messages(self, peers: Sequence[ReplicaReport]) -> None:
+        if not (pid := self._process.get_report().pid):
+            return
+        last_index, leader_index = get_last_index(self.report), get_leader_index(peers)
+        if inodes := self._duplicate_detector.select_connections(
+            self._count_peer_bytes(), list_outbound_inodes(pid, self._peer_ports), last_index, leader_index
+        ):
+            logger.info("resetting etcd's connections: they repeat entries up to last_index=%d", last_index)
+            reset_connections(pid, inodes)
 
     async def _is_blocked(self, status: MemberStatus | None) -> bool:
         """Return whether the member cannot commit. After a partition, only a write shows that."""
@@ -310,6 +342,7 @@ class EtcdMember:
 
     def _mark_stopped(self) -> None:
         self._connection_watchdog.reset_connections()
+        self._duplicate_detector = DuplicateDetector()
         self._wal = WalReader(self._config.etcd_path)
         self._is_identity_adopted = False
         self.report = replace(
@@ -405,12 +438,10 @@ class EtcdMember:
             self._mark_stopped()
 
     async def _stop_if_stalled(self, status: MemberStatus | None, peers: Sequence[ReplicaReport]) -> None:
-        pid = self._process.get_report().pid
         has_backlog = self.report.etcd_role is not _get_role(status) or (  # `LogWatchdog` changed the role
             get_commit_index(self.report) < self._catch_up_index
         )
-        byte_counts = count_received_bytes(pid, self._peer_ports) if pid else {}
-        is_receiving = self._transfer_meter.detect_transfer(byte_counts) and has_backlog
+        is_receiving = self._transfer_meter.detect_transfer(self._count_peer_bytes()) and has_backlog
         if self._watchdog.detect_stall(
             self.report, self._can_be_replaced(peers), self._catch_up_index, is_receiving
         ):

@@ -64,6 +64,15 @@ def reset_connections_at_exit(pid: int) -> None:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_WITHOUT_TIMEOUT)
 
 
+def reset_connections(pid: int, inodes: Collection[int]) -> None:
+    """End the connections whose sockets have `inodes`. Raft tolerates the loss of any message."""
+    for connection in _iterate_connections(pid):
+        with contextlib.suppress(OSError):  # It has ended already.
+            if os.fstat(connection.fileno()).st_ino in inodes:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _LINGER_WITHOUT_TIMEOUT)
+                connection.shutdown(socket.SHUT_RDWR)
+
+
 def _uses_port(connection: socket.socket, ports: Collection[int]) -> bool:
     return connection.getpeername()[1] in ports or connection.getsockname()[1] in ports
 
@@ -77,6 +86,16 @@ def count_received_bytes(pid: int, ports: Collection[int]) -> dict[int, int]:
                 info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_RECEIVED.size)
                 byte_counts[os.fstat(connection.fileno()).st_ino] = _BYTES_RECEIVED.unpack(info)[0]
     return byte_counts
+
+
+def list_outbound_inodes(pid: int, ports: Collection[int]) -> set[int]:
+    """Return the socket inode of each connection to `ports`."""
+    inodes = set()
+    for connection in _iterate_connections(pid):
+        with contextlib.suppress(OSError):  # It listens, or is not connected.
+            if connection.getpeername()[1] in ports:
+                inodes.add(os.fstat(connection.fileno()).st_ino)
+    return inodes
 
 
 def set_connection_timeouts(pid: int, ports: Collection[int], timeout_ms: int) -> None:

@@ -15,8 +15,8 @@ _MAX_CONSECUTIVE_FAILURE_COUNT = 2
 _MAX_FAILURE_COUNT = 5
 """All failures. Damage can also crash a verified member, for example at each compaction."""
 _STALL_TIMEOUT_SECONDS = 15.0
-_MIN_TRANSFER_BYTES = 150_000
-"""Within `_STALL_TIMEOUT_SECONDS`. Heartbeats and probes alone stay below it."""
+_MIN_TRANSFER_BYTES_PER_SECOND = 10_000
+"""Heartbeats and probes alone stay below it."""
 _MAX_TRANSFER_TIMEOUT_COUNT = 20
 """A transfer that advances no commit index defers a restart for at most this many stall timeouts."""
 _MAX_PROBE_INTERVAL_SECONDS = 5.0
@@ -32,6 +32,15 @@ _MAX_RETRANSMISSION_SECONDS = 120.0
 
 def get_commit_index(report: ReplicaReport) -> int:
     return report.position.commit_index if report.position else 0
+
+
+def get_last_index(report: ReplicaReport) -> int:
+    return report.position.last_entry[1] if report.position else 0
+
+
+def get_leader_index(peers: Sequence[ReplicaReport]) -> int:
+    """Return the last index of the leader's log, or 0 if no peer reports that role."""
+    return max((get_last_index(peer) for peer in peers if peer.etcd_role is EtcdRole.LEADER), default=0)
 
 
 class ArchiveWatchdog:
@@ -171,21 +180,23 @@ class TransferMeter:
     each heartbeat response. On a slow link, the commit index then stays unchanged for minutes.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, window_seconds: float = _STALL_TIMEOUT_SECONDS) -> None:
+        self._window_seconds = window_seconds
         self._byte_counts: Mapping[int, int] = {}
         self._window_bytes = 0
         self._window_start_time = self._transfer_time = -float("inf")
 
     def detect_transfer(self, byte_counts: Mapping[int, int]) -> bool:
-        """Return whether `byte_counts`, by peer connection, recently grew by `_MIN_TRANSFER_BYTES`."""
+        """Return whether `byte_counts`, by peer connection, grew at the minimum rate in a recent window."""
         now = time.monotonic()
         self._window_bytes += sum(count - self._byte_counts.get(key, 0) for key, count in byte_counts.items())
         self._byte_counts = byte_counts
-        if now - self._window_start_time > _STALL_TIMEOUT_SECONDS:
-            self._window_start_time, self._window_bytes = now, 0
-        elif self._window_bytes >= _MIN_TRANSFER_BYTES:
+        elapsed_seconds = now - self._window_start_time
+        if self._window_bytes >= _MIN_TRANSFER_BYTES_PER_SECOND * max(elapsed_seconds, self._window_seconds):
             self._window_start_time, self._window_bytes, self._transfer_time = now, 0, now
-        return now - self._transfer_time <= _STALL_TIMEOUT_SECONDS
+        elif elapsed_seconds > self._window_seconds:
+            self._window_start_time, self._window_bytes = now, 0
+        return now - self._transfer_time <= self._window_seconds
 
 
 class Watchdog:

@@ -45,6 +45,7 @@ class MockReplica:
             "NonVoterDetector": lambda *_: Mock(detect_non_voter=AsyncMock(return_value=False)),
             "fetch_timed_reports": AsyncMock(side_effect=lambda *_: [(peer, 0.01) for peer in self.peers]),
             "count_received_bytes": lambda *_: {},
+            "list_outbound_inodes": lambda *_: set(),
             "set_connection_timeouts": Mock(),
             "reset_connections_at_exit": Mock(),
             "replace_unresolvable_urls": AsyncMock(),
@@ -67,21 +68,12 @@ class MockReplica:
                 asyncio.run(self.member._run_step())
 
 
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.mark.parametrize(
     ("crash_count", "committed_write_count"),
     [
         pytest.param(1, 1, id="one crash"),
         pytest.param(2, 0, id="the disk hangs before the confirming write"),
-        pytest.param(
-            2,
-            1,
-            id="the disk hangs after the confirming write",
-            marks=mark_known_issue("backlog-1: the saved defect forbids a restart"),
-        ),
+        pytest.param(2, 1, id="the disk hangs after the confirming write"),
     ],
 )
 def test_crashed_member_restarts_while_the_disk_of_a_peer_hangs(
@@ -96,6 +88,7 @@ def test_crashed_member_restarts_while_the_disk_of_a_peer_hangs(
     replica.peers = [create_peer_report(B, EtcdRole.LEADER, 11), create_peer_report(C, EtcdRole.FOLLOWER, 10)]
     replica.run_steps(30)
     assert replica.process.start.called, replica.member.report.marker.defect
+    assert replica.member.report.position == POSITION
 
 
 @pytest.mark.parametrize(
@@ -103,13 +96,7 @@ def test_crashed_member_restarts_while_the_disk_of_a_peer_hangs(
     [
         pytest.param(0, 100_000, False, id="a transfer without a partition"),
         pytest.param(30, 0, True, id="no transfer after a partition"),
-        pytest.param(
-            30,
-            100_000,
-            False,
-            id="a transfer after a partition",
-            marks=mark_known_issue("backlog-2: _needs_new_connections ignores TransferMeter"),
-        ),
+        pytest.param(30, 100_000, False, id="a transfer after a partition"),
     ],
 )
 def test_member_is_restarted_only_if_its_backlog_does_not_arrive(

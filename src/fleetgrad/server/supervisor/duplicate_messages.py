@@ -1,0 +1,61 @@
+"""Noticing that copies of a Raft message fill a slow link (journal/backlog-3-*.md).
+
+The leader queues a copy of its first message for each heartbeat response, until the member acknowledges it.
+A reset of the stream discards that queue, but makes the leader repeat its next message in the same way.
+"""
+
+import time
+from collections.abc import Mapping
+
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES
+
+_MAX_MESSAGE_BYTES = MAX_ENTRY_BYTES * 3 // 2
+"""etcd's limit for one request. A message has either one entry or at most 1 MiB."""
+_MEASUREMENT_SECONDS = 2.0
+_MAX_BYTES_PER_SECOND = 600_000
+"""A faster link carries the copies in less time than a reset after each message takes."""
+_MIN_BUSY_BYTES = 50_000
+
+
+class DuplicateDetector:
+    def __init__(self) -> None:
+        self._last_index = -1
+        self._initial_byte_counts: Mapping[int, int] = {}
+        """At the last change of `_last_index`, or the last reset."""
+        self._measurement_start: tuple[float, int] | None = None
+        self._final_index = 0
+        """Every message that starts at or below this index follows a reset, and so has copies."""
+
+    def select_connections(
+        self, byte_counts: Mapping[int, int], stream_inodes: set[int], last_index: int, leader_index: int
+    ) -> set[int]:
+        """Return the inodes of the connections to reset.
+
+        Args:
+            byte_counts: The bytes that each peer connection has received, by inode.
+            stream_inodes: The connections that this member opened. They never carry a snapshot.
+            last_index: The end of this member's log.
+            leader_index: The end of the leader's log, or 0 if no peer reports that role.
+        """
+        new_counts = {key: n - self._initial_byte_counts.get(key, 0) for key, n in byte_counts.items()}
+        stream_bytes = max((new_counts.get(inode, 0) for inode in stream_inodes), default=0)
+        if last_index != self._last_index:
+            has_copies = self._last_index < self._final_index and stream_bytes >= _MIN_BUSY_BYTES
+        elif (
+            last_index < leader_index
+            and stream_bytes > _MAX_MESSAGE_BYTES
+            and self._detect_slow_link(sum(new_counts.values()))
+        ):
+            has_copies, self._final_index = True, leader_index
+        else:
+            return set()
+        self._last_index, self._initial_byte_counts, self._measurement_start = last_index, byte_counts, None
+        return {inode for inode, count in new_counts.items() if has_copies and count >= _MIN_BUSY_BYTES}
+
+    def _detect_slow_link(self, total_bytes: int) -> bool:
+        now = time.monotonic()
+        start_time, start_bytes = self._measurement_start = self._measurement_start or (now, total_bytes)
+        if now - start_time < _MEASUREMENT_SECONDS:
+            return False
+        self._measurement_start = now, total_bytes
+        return 0 < total_bytes - start_bytes < _MAX_BYTES_PER_SECOND * (now - start_time)
