@@ -102,10 +102,10 @@ def test_follower_is_not_restarted_while_a_large_entry_arrives(
     """Its etcd reports a leader, but `LogWatchdog` has changed its role to `DISCONNECTED`."""
     now = 0
     monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
-    monkeypatch.setattr(etcd_member, "count_received_bytes", lambda *_: {1: bytes_per_second * now})
     member = Mock(
         report=ReplicaReport(A, None, SimpleNamespace(commit_index=7), etcd_role=EtcdRole.DISCONNECTED),
         _catch_up_index=0,
+        _count_peer_bytes=lambda: {1: bytes_per_second * now},
         _watchdog=watchdog.Watchdog(),
         _transfer_meter=watchdog.TransferMeter(),
         _probe_peer_port=AsyncMock(),

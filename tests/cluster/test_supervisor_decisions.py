@@ -119,3 +119,15 @@ def test_member_is_restarted_only_if_its_backlog_does_not_arrive(
     )
     replica.run_steps(60)
     assert replica.process.stop.called == expects_restart
+
+
+def test_receiving_member_is_not_restarted_while_it_misses_the_reports_of_the_leader(monkeypatch, tmp_path):
+    replica = MockReplica(monkeypatch, tmp_path)
+    replica.etcd.confirm_revision.side_effect = replica.etcd.list_members.side_effect = EtcdError("timeout")
+    monkeypatch.setattr(
+        etcd_member, "count_received_bytes", lambda *_: {1: 100_000 * replica.elapsed_seconds}
+    )
+    follower = replace(create_peer_report(C, EtcdRole.FOLLOWER, 99), position=LogPosition(2, 99, (2, 99)))
+    for replica.peers in ([follower], [], [follower]):
+        replica.run_steps(20)
+    assert not replica.process.stop.called

@@ -1,12 +1,14 @@
-"""Noticing that copies of a Raft message fill a slow link (journal/backlog-3-*.md).
+"""Noticing that copies of a Raft message fill a slow link.
 
 The leader queues a copy of its first message for each heartbeat response, until the member acknowledges it.
 A reset of the stream discards that queue, but makes the leader repeat its next message in the same way.
+journal/backlog-3-slow-rejoin-over-a-narrow-link.md has the measurements.
 """
 
 import time
 from collections.abc import Mapping
 
+from fleetgrad.server.supervisor.watchdog import MIN_TRANSFER_BYTES_PER_SECOND
 from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES
 
 _MAX_MESSAGE_BYTES = MAX_ENTRY_BYTES * 3 // 2
@@ -35,7 +37,7 @@ class DuplicateDetector:
             byte_counts: The bytes that each peer connection has received, by inode.
             stream_inodes: The connections that this member opened. They never carry a snapshot.
             last_index: The end of this member's log.
-            leader_index: The end of the leader's log, or 0 if no peer reports that role.
+            leader_index: An index that the leader's log has reached.
         """
         new_counts = {key: n - self._initial_byte_counts.get(key, 0) for key, n in byte_counts.items()}
         stream_bytes = max((new_counts.get(inode, 0) for inode in stream_inodes), default=0)
@@ -58,4 +60,5 @@ class DuplicateDetector:
         if now - start_time < _MEASUREMENT_SECONDS:
             return False
         self._measurement_start = now, total_bytes
-        return 0 < total_bytes - start_bytes < _MAX_BYTES_PER_SECOND * (now - start_time)
+        bytes_per_second = (total_bytes - start_bytes) / (now - start_time)
+        return MIN_TRANSFER_BYTES_PER_SECOND < bytes_per_second < _MAX_BYTES_PER_SECOND

@@ -294,12 +294,12 @@ class EtcdMember:
 
     def _detect_backlog_transfer(self, peers: Sequence[ReplicaReport]) -> bool:
         is_receiving = self._reconnection_meter.detect_transfer(self._count_peer_bytes())
-        return is_receiving and get_last_index(self.report) < get_leader_index(peers)
+        return is_receiving and get_last_index(self.report) < get_leader_index(self.report, peers)
 
     def _discard_duplicate_messages(self, peers: Sequence[ReplicaReport]) -> None:
         if not (pid := self._process.get_report().pid):
             return
-        last_index, leader_index = get_last_index(self.report), get_leader_index(peers)
+        last_index, leader_index = get_last_index(self.report), get_leader_index(self.report, peers)
         if inodes := self._duplicate_detector.select_connections(
             self._count_peer_bytes(), list_outbound_inodes(pid, self._peer_ports), last_index, leader_index
         ):

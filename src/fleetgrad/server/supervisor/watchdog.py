@@ -15,7 +15,7 @@ _MAX_CONSECUTIVE_FAILURE_COUNT = 2
 _MAX_FAILURE_COUNT = 5
 """All failures. Damage can also crash a verified member, for example at each compaction."""
 _STALL_TIMEOUT_SECONDS = 15.0
-_MIN_TRANSFER_BYTES_PER_SECOND = 10_000
+MIN_TRANSFER_BYTES_PER_SECOND = 10_000
 """Heartbeats and probes alone stay below it."""
 _MAX_TRANSFER_TIMEOUT_COUNT = 20
 """A transfer that advances no commit index defers a restart for at most this many stall timeouts."""
@@ -38,9 +38,11 @@ def get_last_index(report: ReplicaReport) -> int:
     return report.position.last_entry[1] if report.position else 0
 
 
-def get_leader_index(peers: Sequence[ReplicaReport]) -> int:
-    """Return the last index of the leader's log, or 0 if no peer reports that role."""
-    return max((get_last_index(peer) for peer in peers if peer.etcd_role is EtcdRole.LEADER), default=0)
+def get_leader_index(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> int:
+    """Return an index that the leader's log has reached. A busy link may lose the leader's own report."""
+    commit_indexes = [progress.commit_index for progress in own.marker.progress.values()]
+    last_indexes = [get_last_index(peer) for peer in peers if peer.etcd_role is EtcdRole.LEADER]
+    return max(commit_indexes + last_indexes, default=0)
 
 
 class ArchiveWatchdog:
@@ -192,7 +194,7 @@ class TransferMeter:
         self._window_bytes += sum(count - self._byte_counts.get(key, 0) for key, count in byte_counts.items())
         self._byte_counts = byte_counts
         elapsed_seconds = now - self._window_start_time
-        if self._window_bytes >= _MIN_TRANSFER_BYTES_PER_SECOND * max(elapsed_seconds, self._window_seconds):
+        if self._window_bytes >= MIN_TRANSFER_BYTES_PER_SECOND * max(elapsed_seconds, self._window_seconds):
             self._window_start_time, self._window_bytes, self._transfer_time = now, 0, now
         elif elapsed_seconds > self._window_seconds:
             self._window_start_time, self._window_bytes = now, 0
