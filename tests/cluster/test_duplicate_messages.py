@@ -43,6 +43,11 @@ def test_only_a_slow_stream_with_copies_is_reset(
     assert resets == {reset_time: {inode} for reset_time in expected_reset_times}
 
 
+def test_stream_that_is_busy_at_the_first_measurement_is_not_reset():
+    detector = duplicate_messages.DuplicateDetector()
+    assert not detector.select_connections({STREAM: 300_000}, {STREAM}, 41, LEADER_INDEX)
+
+
 @pytest.mark.cluster
 @pytest.mark.fault
 @run_in_private_network

@@ -21,7 +21,7 @@ _MIN_BUSY_BYTES = 50_000
 
 class DuplicateDetector:
     def __init__(self) -> None:
-        self._last_index = -1
+        self._last_index = 0
         self._initial_byte_counts: Mapping[int, int] = {}
         """At the last change of `_last_index`, or the last reset."""
         self._measurement_start: tuple[float, int] | None = None
