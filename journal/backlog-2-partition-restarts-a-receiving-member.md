@@ -1,4 +1,4 @@
-# backlog-2: after a partition, etcd is restarted although it receives its backlog (open)
+# backlog-2: after a partition, etcd is restarted although it receives its backlog
 
 **Found by** a model tester of the fix of [quorum-6](quorum-6-backlog-counts-as-a-defect.md). The code before that fix has it too. Release 0.6.0 was not run.
 
@@ -8,8 +8,14 @@ At 5 MB/s, it served after 8 s without a restart. The received rate was not meas
 
 **Cause.** `_needs_new_connections` ignores `TransferMeter`. A member behind a backlog cannot commit a write, so `ConnectionWatchdog` takes it for one whose connections have not recovered.
 
-**Fix to try.** None has been attempted. Measure the transfer once per step, and defer this restart too while etcd receives its backlog. Each stream recovers at its own time, so one busy stream must not hide a silent one
-for long: defer only while the log is behind, and at most for the 5 minutes. `TransferMeter` needs 150 KB, which can take longer than this timeout, so the decision needs a shorter measurement.
-Then repeat the trials of [recorded-13](recorded-13-moving-partition.md), which depend on a fast reconnection.
+**Fix.** A member does not count as stalled while its log is behind and its peer connections receive 10 KB/s, measured over 3 s. That is checked again after the last write of the decision, during which the transfer may begin.
+The other watchdog still restarts etcd after 5 minutes without progress.
 
-**Test.** `test_member_is_restarted_only_if_its_backlog_does_not_arrive` in `tests/known_issues/test_supervisor_decisions.py` is a strict expected failure with a mock etcd.
+Storage-only replicas, a partition of 20 s, 3 MB and 100 KB/s: before, etcd was restarted in both trials, and the replica served after 350 s and not within 400 s.
+With this fix and that of [backlog-3](backlog-3-slow-rejoin-over-a-narrow-link.md), it was not restarted, and served after 99, 114, 122 and 202 s. This fix was not timed alone.
+
+**Failed attempt.** The first version compared the log only with the leader's current report. In one trial, etcd was restarted after 135 s, probably because the busy link had delayed that report. The recorded commit indexes now count too.
+
+**Cost.** A member with a silent stream is restarted up to 6 s after the transfer on another one ends.
+
+**Test.** `test_member_is_restarted_only_if_its_backlog_does_not_arrive` and `test_receiving_member_is_not_restarted_while_it_misses_the_reports_of_the_leader` in `tests/cluster/test_supervisor_decisions.py`, with a mock etcd.

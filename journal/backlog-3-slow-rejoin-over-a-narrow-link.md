@@ -1,4 +1,4 @@
-# backlog-3: a replica with an empty disk rejoins late over a slow link (open)
+# backlog-3: a replica with an empty disk rejoins late over a slow link
 
 **Found by** a model tester of the fix of [quorum-6](quorum-6-backlog-counts-as-a-defect.md). Release 0.6.0 was not run.
 
@@ -8,7 +8,26 @@ The code before that fix served after 188 and 204 s, with 5 and 6 rejoins. The c
 **Cause.** By reading, it is the open part of quorum-6: the leader queues copies of its first message, which fill the link. `Watchdog.detect_stall` counts them as a transfer, so no restart discards them for 300 s.
 The messages were not decoded.
 
-**Fix to try.** None has been attempted. First compare both versions with a cutoff of 600 s. Then end the longer timeout once etcd has received several times the leader's database size without a new entry, and reset
-only the peer connections, so that the queued copies are discarded without a rejoin. The next probe may queue new copies, as it did after the restarts in quorum-6.
+**Did the fix of quorum-6 make it worse?** The trials show no regression. With a cutoff of 600 s, the code before that fix served after 30 s in one trial and not at all in the other, in which its link carried 120 MB.
+The code after it served after 442 and 465 s. Both have the fault, and its extent varies too much for two trials to rank them.
 
-**Test.** It shares `test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog` in `tests/known_issues/test_availability.py` with quorum-6. That test's replica keeps its disk, so no test covers the empty disk.
+**Fix.** No message exceeds 1.5 MB, so a stream that delivers more without a new entry carries copies. If the log is behind and the connections receive 10 to 600 KB/s, `DuplicateDetector` has the busy ones reset,
+which discards the leader's queue. The leader then repeats its next message too, so they are reset after each message until the backlog is stored. Raft tolerates lost messages, and neither the process nor the membership changes.
+A snapshot arrives on an inbound connection, and so triggers no reset.
+
+Three storage-only replicas in network namespaces, with etcd 3.5, and the seconds until the replica served:
+
+| Case | Before | After |
+|---|---|---|
+| Empty disk, 2 MB, 200 KB/s | 442, 465 | 34, 45, 48, 49 |
+| Intact disk, 19 MB, 500 KB/s | Over 400 | 121, 130 |
+| 3 MB, 200 KB/s, and another replica is killed after 12 s | Over 240 | 74 |
+| 19 MB, 2 MB/s | 38 | 31, with no reset |
+| Empty disk, a snapshot of 6.5 MB, 200 KB/s | Not run | 65, with no reset |
+
+Some of these trials preceded two corrections: the first version also reset a stream that was busy at its first measurement, and an idle one in front of a hung disk.
+
+**Cost and limit.** Each message waits for the supervisor's next poll, so the link still carries three to seven times the backlog. Without resets, the copies are queued only once, so by calculation
+a backlog of over about 40 MB at 500 KB/s can now take longer. Copies that arrive only in the leader's own requests, or on a faster link, are not discarded: that is the open part of quorum-6. The resets need `pidfd_getfd`.
+
+**Test.** `tests/cluster/test_duplicate_messages.py`. Its live test, `test_replica_with_an_empty_disk_rejoins_over_a_slow_link`, timed out after 200 s without the fix.

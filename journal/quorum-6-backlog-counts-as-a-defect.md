@@ -15,6 +15,7 @@ Counting all of the process's reads failed: local clients alone exceeded that ra
 **What stays open.** The replica is not reliably back sooner. With a threshold of 500 KB, three trials of the tester's script served after 71, 165 and 194 s; a fourth, on overloaded cores, had not served when it was cut off at 180 s.
 No directory was deleted. The two slow trials had one restart, after the known backlog had been stored, and served about 4 s later. etcd has no option for the size of that message.
 A restart discards the queued copies, but the next probe queues new ones: with restarts, the replica served after 200 s.
+The fix of [backlog-3](backlog-3-slow-rejoin-over-a-narrow-link.md) discards most copies on links below 600 KB/s. This case then took 121 and 130 s.
 
 **Test.** `tests/cluster/test_slow_backlog.py`, and `test_member_is_not_restarted_while_it_receives_its_backlog` in `tests/cluster/test_slow_replica.py`.
 The open part is `test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog` in `tests/known_issues/test_availability.py`.

@@ -8,6 +8,7 @@ import pytest
 
 from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.log_file import get_log_path
+from fleetgrad.server.supervisor.membership import Rejoiner
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import EtcdError
 from fleetgrad.storage.etcd_wal import LogPosition
@@ -132,3 +133,18 @@ def test_member_that_crashes_after_each_verification_rejoins(cluster):
         crash_etcd(cluster, B)
     cluster.assert_recovered()
     assert cluster.get_member_id(B) != member_id
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_intact_member_resumes_after_an_interrupted_rejoin_has_retired_its_identity(cluster):
+    move_leadership(cluster, A)
+    member_id = cluster.get_member_id(B)
+    cluster.kill_replicas(B)
+    cluster.call_log(A, lambda log: Rejoiner(cluster.configs[B]).add_new_identity(log.etcd, [A, C], []))
+    with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
+        cluster.start_replica(B)
+        cluster.commit_entries(5, [B])
+    cluster.assert_recovered()
+    assert cluster.get_member_id(B) == member_id
+    assert len(cluster.list_members(A)) == 3
