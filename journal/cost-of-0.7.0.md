@@ -17,3 +17,16 @@ The lookup of each row's key (record-4) is the likely cause of the 8%; it was no
 | Median delay | 1.21 (1.02 to 1.24) | 1.80 (0.56 to 2.02) |
 
 Single trials range from 0.2 to 2.5 s on both, so twelve each do not establish the difference of the medians.
+
+All three ran again in the same way after the later fixes:
+
+| Median (range) | dba63b6 | 03413cf |
+|---|---|---|
+| Submissions a second | 11,400 (11,260 to 11,470) | 11,790 (11,550 to 11,840) |
+| Round p99, seconds | 0.269 (0.225 to 0.298) | 0.304 (0.264 to 0.343) |
+| Round median, seconds | 0.164 (0.163 to 0.177) | 0.195 (0.194 to 0.232) |
+| Worst delay of a round, seconds | 1.79 (1.68 to 1.93) | 2.06 (1.53 to 2.25) |
+| Worst delay of a version, seconds | 1.79 (1.68 to 1.93) | 2.66 (1.53 to 4.19) |
+
+In 2 of the 12 failovers of 03413cf, and none of dba63b6, the round paused (203 rows of 213 required, and 187 of 205), so the version came with the next one.
+The rounds of this benchmark last 2.5 s, so a failover takes most of one. The likely cause is the higher adversary bound of [learning-1](learning-1-chosen-slots.md).

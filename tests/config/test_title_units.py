@@ -41,6 +41,19 @@ def read_price_factor(directory, title, price_unit=""):
         ("Unit rates (p/kWh) from 1 July 2027", 0.01),
         ("Rates (cents/kWh) effective July 1, 2027", 0.01),
         ("Prices (EUR/MWh): 2027-07-01", 0.001),
+        ("Prices (EUR/MWh): 01.07.2027", 0.001),
+        ("Prices (EUR/MWh): 15-minute resolution", 0.001),
+        ("RRP ($/MWh) NSW1", 0.001),
+        ("Rates (cents/kWh) June 1 - September 30", 0.01),
+        ("Unit rates (p/unit)", 0.01),
+        ("Pence per unit", 0.01),
+        ("Rates (USc/kWh)", 0.01),
+        ("Preise in ct pro kWh", 0.01),
+        ("Arbeitspreis Cent pro Kilowattstunde", 0.01),
+        ("Rates shown as cents", 0.01),
+        ("Priser i øre pr. kWh", 0.01),
+        ("Hinta snt/kWh", 0.01),
+        ("Preise in Euro pro MWh", 0.001),
         ("Tariff of Pence Road", 1.0),
         ("Rates in central stations", 1.0),
     ],
@@ -60,6 +73,10 @@ def test_price_unit_in_a_title_is_applied(tmp_path, title, expected_factor):
         "Charge in cents is 98",
         "Feed-in tariff (c/kWh) - 5.5",
         "Export rate (p/kWh),Flat,15",
+        "Prices (EUR MWh)",
+        "Export rate (c/kWh),5.5/3.3",
+        "Export rate (c/kWh): 5 may vary",
+        "Feed-in tariff (c/kWh): N/A",
         "Price cap ($/MWh): 2000",
         "Price cap ($/MWh),2000",
         "Feed-in tariff (c/kWh): 5-10",
@@ -73,3 +90,19 @@ def test_unit_of_another_amount_is_not_applied(tmp_path, title):
     with pytest.raises(InputError, match="another amount"):
         read_price_factor(tmp_path, title)
     assert read_price_factor(tmp_path, title, "$/kWh") == 1
+
+
+@pytest.mark.parametrize("suffix", [": 01/07/2027 - 30/09/2027", " June 1 - September 30", " for region 12"])
+def test_title_unit_before_a_number_must_agree_with_other_statements(tmp_path, suffix):
+    title = f"Unit rates (p/kWh){suffix}"
+    with pytest.raises(InputError, match="disagree"):
+        read_price_factor(tmp_path, f"{title}\nMultiply by 10 for GBP/MWh")
+    (tmp_path / "tariff.csv").write_text(f"{title}\nstart,price,currency\n00:00,12,GBP\n")
+    table = read_table(tmp_path / "tariff.csv", ["start", "price", "currency"], "start, price")
+    with pytest.raises(InputError, match="disagree"):
+        read_unit_factors(table, "price", ["currency"], PRICE_UNITS, ("price_unit", ""), False)
+
+
+def test_subunit_before_a_currency_sign_is_not_ignored(tmp_path):
+    with pytest.raises(InputError, match="disagree"):
+        read_price_factor(tmp_path, "Prix en cts € TTC/kWh")

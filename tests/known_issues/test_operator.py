@@ -1,6 +1,8 @@
 import pytest
 
+from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import DeviceActivity, DeviceReport, Fetch
+from tests.config.test_title_units import read_price_factor
 from tests.server.test_missing_reports import Replica, count_mixed_firmware_after_a_lease
 from tests.server.test_monitoring_counts import commit_rollback
 
@@ -39,3 +41,9 @@ def test_clock_ahead_hides_no_device_without_the_time_of_a_peer(tmp_path, monkey
     replica.start_collector()
     replica.set_rollout(0.0)
     assert replica.count_devices() == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="skew-4: an unknown word counts as a currency")
+def test_unknown_subunit_in_a_title_is_refused(tmp_path):
+    with pytest.raises(InputError):
+        read_price_factor(tmp_path, "Rates (fils/kWh)")

@@ -1,6 +1,5 @@
 """Units of prices and meter readings, as a setting, a header or a cell states them."""
 
-import calendar
 import math
 import re
 import unicodedata
@@ -10,44 +9,19 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.tables import Table
+from fleetgrad.config.title_units import HUNDREDTHS, UnitScope, abbreviate_energy_units, find_title_units
 
 Units = Mapping[str, tuple[str, float]]
 """The (dimension, factor) of each unit word. A value is multiplied by one factor per dimension."""
 
 KWH_PER_UNIT = {"wh": 1e-3, "kwh": 1.0, "mwh": 1e3}
 _CURRENCIES = "$ £ € ¥ ₹ ₩ usd eur gbp cad aud nzd chf jpy dkk nok sek pln czk inr dollar dollars euro euros"
-_HUNDREDTH_NAMES = "cent cents eurocent eurocents centimes centavos pence øre öre rappen paise"
-_HUNDREDTHS = f"¢ c ct cts p ore rp {_HUNDREDTH_NAMES}"
 PRICE_UNITS: Units = (
     dict.fromkeys(_CURRENCIES.split(), ("currency", 1.0))
-    | dict.fromkeys(_HUNDREDTHS.split(), ("currency", 0.01))
+    | dict.fromkeys(HUNDREDTHS, ("currency", 0.01))
     | {"mills": ("currency", 0.001)}
     | {word: ("energy", 1 / factor) for word, factor in KWH_PER_UNIT.items()}
 )
-_PER = r" ?(?:/|per\b|an?\b) ?"
-_PERIOD = r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
-_SUBUNIT = (
-    rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
-    rf"(?!(?:{_PER}(?!unit|[km]?wh)\w+)?{_PER}{_PERIOD})"
-)
-_TITLE_UNIT_PATTERN = re.compile(
-    r"\S{1,10} ?(?:/|per) ?[km]?wh\b"
-    rf"|(?:\b(?:in|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
-    rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?",
-    re.IGNORECASE,
-)
-_YEAR = r"20[1-9]\d\b"
-_MONTH = rf"\b(?:{'|'.join([*calendar.month_name[1:], *calendar.month_abbr[1:]])}|sept)\b"
-_DAY = r"(?<![\d.])\d\d?(?:st|nd|rd|th)?\b"
-_NON_AMOUNT_PATTERN = re.compile(
-    rf"{_DAY} {_MONTH}|{_MONTH} {_DAY}(?=,? {_YEAR})|[\d.]+ ?%|\b[a-z]{{1,2}}\d\b", re.IGNORECASE
-)
-"""A day with a month's name, a percentage, or a code such as DK1."""
-_FOLLOWING_AMOUNT = (
-    rf"[)\]]? ?[:=] *(?!{_YEAR})\d"
-    rf"|.*?(?<!\d)(?<!\d[:./-])(?!{_YEAR})\d+(?:\.\d+)?(?![:./-]?\d|[ -]?(?:min|minute|hour)s?\b)"
-)
-"""A number after a colon, or a later one on the line that is not a year, a date, a time or a duration."""
 
 
 def create_suffix_pattern(units: Units) -> str:
@@ -55,34 +29,15 @@ def create_suffix_pattern(units: Units) -> str:
     return f"(_(in|per|{'|'.join(filter(str.isalpha, units))}))*"
 
 
-def _abbreviate_energy_units(text: str) -> str:
-    text = re.sub(r"(?i)\b([km]w)/h\b", r"\1h", text)
-    return re.sub(
-        r"(?i)\b(?:(?:(k)(?:ilo)?|(m)(?:ega)?)[ -]?)?w(?:att)?[ ·-]?h(?:ours?|rs?)\b", r"\1\2wh", text
-    )
-
-
-def find_title_units(title: str) -> dict[str, bool]:
-    """Return the phrases of `title` that state a unit, and whether each may belong to another amount."""
-    text, phrases = _abbreviate_energy_units(title), dict[str, bool]()
-    for match in _TITLE_UNIT_PATTERN.finditer(text):
-        suffix = text[match.end() :]
-        has_amount = (
-            re.search(r"(?<![\d/-])(?!(19|20)\d\d\b)\d+ ?\Z", text[: match.start()])
-            or re.search(r"(?i)\d|^[(\[](?!.*wh)", match[0])  # "(cents)" can follow any charge
-            or re.match(_FOLLOWING_AMOUNT, _NON_AMOUNT_PATTERN.sub("", suffix))
-            or (not match[0].lower().endswith("wh") and re.match(rf"(?i){_PER}(?!unit|[km]?wh)\w", suffix))
-        )
-        phrase = re.sub(r"\d", " ", match[0])
-        phrases[phrase] = phrases.get(phrase, True) and bool(has_amount)
-    return phrases
-
-
 def _split_words(text: str) -> list[str]:
     text = re.sub(r"\bGB[pXx]\b", "pence", text)  # only the letter case tells GBp from GBP
-    text = re.sub(r"(?i)\b(?:euro|us|usd|eur)[ -](?=cents?\b)", "", _abbreviate_energy_units(text))
+    text = re.sub(r"(?i)\b(?:euro|us|usd|eur)[ -](?=cents?\b)", "", abbreviate_energy_units(text))
     words = re.findall(r"[^\W_]+|[^\w\s/()\[\].,:*#-]", unicodedata.normalize("NFKC", text).casefold())
     return [word for word in words if word not in ("in", "per")]
+
+
+def _find_unit_words(text: str, units: Units) -> list[str]:
+    return [word for word in _split_words(text) if word in units]
 
 
 def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -> float:
@@ -117,16 +72,22 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    phrases = find_title_units(table.title)
-    stated = " ".join([header, *(phrase for phrase, has_amount in phrases.items() if not has_amount)])
-    amount_words = _split_words(" ".join(phrase for phrase, has_amount in phrases.items() if has_amount))
-    common_words = _split_words(setting[1]) + [word for word in _split_words(stated) if word in units]
+    scopes = find_title_units(table.title)
+    title_words = {
+        scope: _find_unit_words(" ".join(phrase for phrase in scopes if scopes[phrase] == scope), units)
+        for scope in UnitScope
+    }
+    column_words = _split_words(setting[1]) + _find_unit_words(header, units)
+    amount_words = title_words[UnitScope.AMBIGUOUS] + title_words[UnitScope.OTHER_AMOUNT]
+    # Only a complete unit of the column shows that an ambiguous phrase is about another amount.
+    is_complete = {units[word][0] for word in column_words if word in units} == dict(units.values()).keys()
+    ambiguous_words = [] if is_complete else title_words[UnitScope.AMBIGUOUS]
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)
     for texts in factors:
         try:
-            words = common_words + _split_words(" ".join(texts))
-            words += _select_implied_words(amount_words, words, units)
+            words = column_words + title_words[UnitScope.ROWS] + _split_words(" ".join(texts))
+            words += _select_implied_words(amount_words, words, units) + ambiguous_words
             factors[texts] = _combine_factors(words, units, is_energy_required or "" in texts)
         except ValueError as error:
             problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"

@@ -6,7 +6,7 @@ import polars as pl
 
 from fleetgrad.config.columns import Roles
 from fleetgrad.config.tables import DELIMITERS, Table, normalize_name
-from fleetgrad.config.units import find_title_units
+from fleetgrad.config.title_units import find_title_units
 from fleetgrad.config.zones import find_title_zones
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
