@@ -386,3 +386,7 @@ def test_missing_import_row_of_a_meter_with_two_channels_is_ambiguous(tmp_path):
 def test_zero_export_without_its_import_row_stays_missing(tmp_path):
     readings = read_direction_rows(tmp_path, ["10,1,import", "10,0,export", "11,0,export", "12,3,import"])
     np.testing.assert_array_equal(readings.energy_kwh, [[1, np.nan, 3]])
+
+
+def test_title_with_a_date_in_the_energy_column_is_not_a_reading(read_text):
+    assert read_text("Period;2026-07-14;2026-07-15\n" + format_series([300, 400] * 5)).energy_kwh.size == 10

@@ -42,6 +42,7 @@ SIGNIFICANT_VALUE = re.compile(
 )
 _SHORT_ZONE = re.compile(rf"(?i)[ecmp][sd]?t|z|{REGION}|[+-][\d:.]+")
 _TIME_OR_NUMBER = re.compile(r"[^:\d]*\d")
+_NUMBER = re.compile(r"[^:\d]*(?!\d+([./-])\d\d?\1\d)\d")
 
 
 def _is_insignificant(name: str, texts: Iterable[str]) -> bool:
@@ -99,9 +100,13 @@ class Schema:
 
     def refuse_rows_above_header(self, table: Table, roles: Roles) -> None:
         """A data row has a time or a number in a column of each required role."""
-        groups = [[roles[role] for role in group if role in roles] for group in self.required_roles]
+
+        def has_value(row: dict[str, str], role: str) -> bool:
+            pattern = _TIME_OR_NUMBER if role in TIME_PATTERNS else _NUMBER
+            return role in roles and pattern.match(row[roles[role]]) is not None
+
         table.refuse_rows_above_header(
-            lambda row: all(any(_TIME_OR_NUMBER.match(row[name]) for name in names) for names in groups)
+            lambda row: all(any(has_value(row, role) for role in group) for group in self.required_roles)
         )
 
     def list_unread_columns(self, names: Iterable[str], roles: Roles, file_format: FileFormat) -> list[str]:
