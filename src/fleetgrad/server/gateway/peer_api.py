@@ -41,6 +41,13 @@ class WorkerInstance(msgspec.Struct, frozen=True):
     """The first head of the log that it confirmed. No earlier process answered from a later one."""
 
 
+class ClockSample(msgspec.Struct, frozen=True):
+    unix_time: float
+    """The time that a replica's clock would have if it had not been set since it was observed."""
+    remaining_seconds: float
+    """For how long a lease that this clock dated may still be valid."""
+
+
 class ReportBatch(msgspec.Struct, frozen=True):
     """The response to a request for reports that has `instance_id`. Any other gets `REPORT_RECORD`s."""
 
@@ -53,6 +60,7 @@ class ReportBatch(msgspec.Struct, frozen=True):
     """The runs whose reports the worker has, oldest first. Empty until the current one serves."""
     unix_time: float = 0.0
     """The sender's clock, if it is an admin process."""
+    clock_samples: list[ClockSample] = []
 
 
 def convert_records(records: Records, dtype: np.dtype[np.void]) -> Records:

@@ -22,6 +22,7 @@ from aiohttp import web
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceRecord
+from fleetgrad.server.admin.monitoring.clock_history import ClockHistory
 from fleetgrad.server.admin.monitoring.lease_bounds import LeaseBounds
 from fleetgrad.server.admin.monitoring.report_gaps import ReportCoverage, ReportGap
 from fleetgrad.server.admin.queries.log_queries import format_time
@@ -32,6 +33,7 @@ from fleetgrad.server.gateway.peer_api import (
     PERMISSION_FLAG,
     REPORT_RECORD,
     REPORTS_PATH,
+    ClockSample,
     Records,
     ReportBatch,
     convert_records,
@@ -66,6 +68,9 @@ def format_release(release: int) -> str | None:
 class _SavedReports(msgspec.Struct, frozen=True):
     coverage: ReportCoverage
     rows: bytes
+    clock_samples: list[ClockSample] = []
+    unix_time: float = 0.0
+    """By the latest clock, so that the correction of a slow one does not count as downtime."""
 
 
 def _extend_array(rows: Records, row_count: int) -> Records:
@@ -101,6 +106,7 @@ class DeviceReports:
         self._clock_offset = time.time() - time.monotonic()
         self._peer_clock_offsets: dict[str, float] = {}
         """By URL: the Unix time in the peer's last response, minus the monotonic time of its arrival."""
+        self._clock_history = ClockHistory(time.monotonic)
         self._silent_urls = set(worker_urls)
         """The workers that may have reports which the last collection did not return."""
         self._coverage = ReportCoverage()
@@ -113,6 +119,12 @@ class DeviceReports:
         if data.startswith(_FILE_MARKER):
             saved = msgspec.msgpack.decode(zlib.decompress(data[len(_FILE_MARKER) :]), type=_SavedReports)
             self._coverage, self._rows = saved.coverage, np.frombuffer(saved.rows, _ROW).copy()
+            downtime_seconds = max(time.time() - saved.unix_time, 0.0)
+            samples = [
+                ClockSample(sample.unix_time + downtime_seconds, sample.remaining_seconds)
+                for sample in saved.clock_samples
+            ]
+            self._clock_history.add_samples(samples, time.monotonic())
         else:
             rows = np.frombuffer(zlib.decompress(data), _RELEASED_ROW)
             self._rows = np.zeros(len(rows), _ROW)
@@ -153,16 +165,22 @@ class DeviceReports:
             self.add_records(batch, unix_time, delay_seconds)
         if isinstance(batch, ReportBatch) and batch.unix_time:
             self._peer_clock_offsets[url] = batch.unix_time - time.monotonic()
+            self._clock_history.record_time(batch.unix_time)
+            self._clock_history.add_samples(batch.clock_samples, start_time)
         if isinstance(batch, ReportBatch) and batch.instances:
             self._coverage.record_batch(url, batch, self._worker_urls)
             self._silent_urls.discard(url)
         elif url in self._worker_urls:
             self._silent_urls.add(url)
 
+    def record_own_time(self) -> float:
+        """Return a Unix time from which `get_earliest_time` takes at least a lease to advance by a lease."""
+        self._clock_history.record_time(unix_time := time.time())
+        return unix_time
+
     def get_earliest_time(self) -> float:
-        """Return the Unix time for expiring leases. Any replica's clock may be ahead."""
-        peer_times = (time.monotonic() + offset for offset in self._peer_clock_offsets.values())
-        return min([time.time(), *peer_times])
+        """Return the Unix time for expiring leases. Any replica's clock may be ahead, or have been slow."""
+        return min([time.time(), *(sample.unix_time for sample in self._clock_history.list_samples())])
 
     def list_gaps(self) -> list[ReportGap]:
         return self._coverage.list_gaps(self._silent_urls)
@@ -178,7 +196,8 @@ class DeviceReports:
         records["age_seconds"] = ages[indexes] + max(peer_unix_time - unix_time, 0.0)
         for name in _REPORTED_FIELDS:
             records[name] = self._rows[name][indexes]
-        return ReportBatch(self._cluster_id, records.tobytes(), unix_time=unix_time)
+        samples = self._clock_history.list_samples()
+        return ReportBatch(self._cluster_id, records.tobytes(), unix_time=unix_time, clock_samples=samples)
 
     async def serve_records(self, request: web.Request) -> web.Response:
         max_age_seconds, unix_time = (float(request.query[key]) for key in ("max_age_seconds", "unix_time"))
@@ -189,10 +208,13 @@ class DeviceReports:
         previous_offset, self._clock_offset = self._clock_offset, time.time() - time.monotonic()
         if abs(self._clock_offset - previous_offset) > _MAX_CLOCK_STEP_SECONDS:
             self._collection_times = dict.fromkeys(self._collection_times, -math.inf)
+        self.record_own_time()
         await asyncio.gather(*map(self._collect_from_worker, self._collection_times))
 
     def _encode_rows(self) -> bytes:
-        return msgspec.msgpack.encode(_SavedReports(self._coverage, self._rows.tobytes()))
+        peer_times = (time.monotonic() + offset for offset in self._peer_clock_offsets.values())
+        samples, unix_time = self._clock_history.list_samples(), max([time.time(), *peer_times])
+        return msgspec.msgpack.encode(_SavedReports(self._coverage, self._rows.tobytes(), samples, unix_time))
 
     def _write_file(self, data: bytes) -> None:
         """Without a sync, which would delay etcd's. zlib's checksum reveals a file that a crash damaged."""

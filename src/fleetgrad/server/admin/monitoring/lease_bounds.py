@@ -118,13 +118,20 @@ class PermissionHistory:
             self._changes.append(_Change(index, unix_time, rollout_index))
         self._head_index, self._bounds = archive.head_index, bounds
 
-    def _find_spans(self, archive: Archive, gaps: Sequence[ReportGap], unix_time: float) -> dict[int, _Span]:
-        """Divide the gaps at each change. Omit the parts whose leases have expired."""
-        self._end_times = {
+    def _update_entry_times(self, archive: Archive, gaps: Sequence[ReportGap], max_time: float) -> None:
+        """Without `max_time`, an entry from a clock that is ahead would prolong a gap by its error."""
+        end_times = {
             gap: self._end_times.get(gap) or archive.entries.read_entry(gap.last_index + 1).unix_time
             for gap in gaps
             if gap.last_index < archive.head_index
         }
+        self._end_times = {gap: min(end_time, max_time) for gap, end_time in end_times.items()}
+        for index, change in enumerate(self._changes):
+            if change.unix_time > max_time:
+                self._changes[index] = change._replace(unix_time=max_time)
+
+    def _find_spans(self, archive: Archive, gaps: Sequence[ReportGap], unix_time: float) -> dict[int, _Span]:
+        """Divide the gaps at each change. Omit the parts whose leases have expired."""
         min_time, spans = unix_time - LEASE_SECONDS, dict[int, _Span]()
         for gap in sorted(gaps):
             gap_end = gap.last_index + 1, self._end_times.get(gap, math.inf)
@@ -142,9 +149,12 @@ class PermissionHistory:
         bodies = (archive.entries.read_entry(change.entry_index).body for change in changes)
         return len({device.name for body in bodies if isinstance(body, Enrolment) for device in body.devices})
 
-    def update_bounds(self, archive: Archive, gaps: Sequence[ReportGap], unix_time: float) -> LeaseBounds:
-        """Leases expire by `unix_time`."""
+    def update_bounds(
+        self, archive: Archive, gaps: Sequence[ReportGap], unix_time: float, max_entry_time: float = math.inf
+    ) -> LeaseBounds:
+        """Leases expire by `unix_time`. `max_entry_time` is the current time by this replica's clock."""
         self._read_new_entries(archive)
+        self._update_entry_times(archive, gaps, max_entry_time)
         if (spans := self._find_spans(archive, gaps, unix_time)) != self._spans:
             last_index = max(spans, default=0)
             changes = [change for change in self._changes if change.entry_index <= last_index]

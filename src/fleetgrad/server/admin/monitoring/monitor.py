@@ -141,7 +141,8 @@ class Monitor:
     async def update_lease_bounds(self) -> LeaseBounds:
         async with self._permissions_lock:
             gaps, unix_time = self._reports.list_gaps(), self._reports.get_earliest_time()
-            return await self._reader.run_query(self._permissions.update_bounds, gaps, unix_time)
+            own_time = self._reports.record_own_time()
+            return await self._reader.run_query(self._permissions.update_bounds, gaps, unix_time, own_time)
 
     async def _update_census(self) -> None:
         await self._reports.collect_reports()
