@@ -18,3 +18,11 @@ The five cases of the tester's script now have the shares of 0.6.0, in Python an
 **Test.** `test_policy_that_gains_on_rare_events_keeps_acting_after_a_small_seasonal_drop` and `test_policy_that_gains_on_a_monthly_event_keeps_acting_through_the_seasons` in tests/agent/test_return_check.py.
 
 **Cost.** setpoint-1 is open again. Errors of imputation also enter the variance again, which widens [trial-2](trial-2-median-imputed-for-few-rewards.md).
+
+**Changed tests.** A model tester's review found that this fix gave three tests an easier workload:
+
+| Test | Change | The earlier workload |
+|---|---|---|
+| `test_fallback_rewards_of_another_season_do_not_hide_a_harmful_policy` | 400 good episodes instead of 40 | All six cases are expected failures of setpoint-1 |
+| `test_harmful_policy_is_refused_with_missing_sparse_rewards` | 5% missing instead of 10% | Both cases are in the test of trial-2 |
+| `test_decisions_are_those_of_the_python_agent` | Huge returns only in the last 1,000 of 8,500 episodes | It fails only the assertion that a refusal occurs, which is setpoint-1 |

@@ -118,8 +118,10 @@ def test_repeated_outliers_do_not_stay_in_the_reference(outlier, outlier_indexes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="setpoint-1: an outlier enters the variance")
-def test_four_large_returns_of_the_fallback_do_not_hide_harm_40_episodes_later():
-    assert_earlier_season_hides_no_harm(40, 4, [0.2] * 5)
+@pytest.mark.parametrize("incomplete_count", [4, 11, 83])
+@pytest.mark.parametrize("weights", [[0.2] * 5, [0, 0.05, 0.05, 0.1, 0.8]], ids=["flat", "peak"])
+def test_four_large_returns_of_the_fallback_do_not_hide_harm_40_episodes_later(incomplete_count, weights):
+    assert_earlier_season_hides_no_harm(40, incomplete_count, weights)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="trial-2: imputation errors enter the variance")
