@@ -101,6 +101,30 @@ def test_first_trial_with_partial_episodes_is_repeated(name, first_index):
     assert decisions[:54] == ([1] * 3 + [0, 1] * 4) * 2 + [0] * 32
 
 
+@pytest.mark.parametrize(
+    ("policy_return", "is_partial", "expected"),
+    [
+        (-20, True, [1] * 43),
+        (-50, True, [1] * 3 + [0, 1] * 4 + [0] * 32),
+        (-20, False, [1] * 6 + [0, 1] * 4 + [1] * 29),
+    ],
+    ids=["unchanged", "harmful", "repaired_sensor"],
+)
+def test_partial_episodes_repeat_a_won_trial_only_twice(policy_return, is_partial, expected):
+    check = ReturnCheck()
+
+    def record_returns(returns, is_partial):
+        decisions = []
+        for alternatives in returns:
+            decisions.append(int(check.allows_policy))
+            check.record_episode(alternatives[decisions[-1]], is_partial and check.allows_policy)
+        return decisions
+
+    record_returns(create_returns(-10, -7, 40), True)
+    assert record_returns(create_returns(-30, -20, 133), True) == ([1] * 3 + [0, 1] * 4) * 3 + [1] * 100
+    assert record_returns(create_returns(-30, policy_return, 43), is_partial) == expected
+
+
 @pytest.mark.parametrize("has_lucky_pair", [False, True])
 def test_first_trial_without_fallback_returns_is_repeated(has_lucky_pair):
     actor, returns = Actor(BASIS, 0), create_returns(-10, -30, 83)
@@ -262,6 +286,7 @@ def assert_outlier_hides_no_harm(outlier, good_count, reference_count):
         returns[outlier_index] = outlier
         decisions = run_check(returns, reference_count)[-120:]
         assert sum(decisions) <= 25, outlier_index  # 15 without the outlier
+        assert sum(decisions[-40:]) <= 7, outlier_index
 
 
 def assert_outlier_causes_no_refusal(outlier):
