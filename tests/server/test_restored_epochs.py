@@ -216,6 +216,32 @@ def test_abandoned_restore_without_a_lost_change_leaves_no_trace(cluster, advanc
     assert (cluster.read_state(), list_fractions(cluster)[:-1]) == expected
 
 
+@pytest.mark.parametrize("change", ["share", "quarantine"])
+def test_superseded_change_of_an_abandoned_restore_does_not_fail_a_later_backup(
+    cluster, advance_clock, change
+):
+    abandoned_command, *original_commands = {
+        "share": [("rollout", "set", fraction, "--label", "site=north") for fraction in (0.5, 0)],
+        "quarantine": [("agents", action, "a") for action in ("quarantine", "quarantine", "release")],
+    }[change]
+    set_rollout(cluster, 1)
+    backup_directory, archive = create_backup(cluster), cluster.archive
+    original_directory = move_cluster(cluster)
+    restore_in_place(cluster, backup_directory)
+    cluster.run_command(*abandoned_command)
+    advance_clock(3600)
+    fail_back(cluster, original_directory, archive)
+    for command in original_commands:
+        cluster.run_command(*command)
+    cluster.commit_version()
+    expected_state = cluster.read_state()
+    for restore_index in range(3):
+        backup_directory = create_backup(cluster, f"backup-{restore_index}")
+        shutil.rmtree(cluster.root / "cluster")
+        assert restore_in_place(cluster, backup_directory)["skipped_receipts"] == []
+        assert cluster.read_state() == expected_state
+
+
 def test_replica_clock_that_is_ahead_does_not_make_a_restore_abandoned(cluster, advance_clock):
     advance_clock(3600)
     cluster.commit_version()

@@ -309,11 +309,12 @@ def _describe_omitted_changes(files: ReceiptFiles, changes: list[tuple[Receipt, 
 
 
 def _list_new_skipped_names(
-    files: ReceiptFiles, applied_receipts: dict[Path, Receipt], changes: list[tuple[Receipt, str]]
+    files: ReceiptFiles, applied_receipts: dict[Path, Receipt], rejected_ids: set[int]
 ) -> set[str]:
-    """Return the unapplied receipts of each epoch of which a failure names one of `changes`.
+    """Return the unapplied receipts of each epoch that has a receipt whose `id` is in `rejected_ids`.
 
-    A failure names only the last change of a value, so the superseded ones must be skipped with it.
+    Those are the receipts that a failure names, and the abandoned ones. A failure names no change that its
+    epoch or the backup supersedes, but the next restore must skip that change too.
     """
     receipts = {
         path: receipt
@@ -321,11 +322,10 @@ def _list_new_skipped_names(
         if path not in applied_receipts and path.name not in files.replayed_names
     }
     names = {id(receipt): path.name for path, receipt in receipts.items()}
-    named_ids = {id(receipt) for receipt, _ in changes}
     return {
         names[id(receipt)]
         for epoch in split_into_epochs(receipts.values())
-        if not named_ids.isdisjoint(map(id, epoch))
+        if not rejected_ids.isdisjoint(map(id, epoch))
         for receipt in epoch
     }
 
@@ -377,7 +377,7 @@ def replay_receipts(
     }
     omitted_changes = _find_omitted_changes(archive, files, receipts, backup_state, unix_time)
     skipped_names = files.skipped_names | _list_new_skipped_names(
-        files, applied_receipts, abandoned_changes + omitted_changes
+        files, applied_receipts, abandoned_ids | {id(receipt) for receipt, _ in omitted_changes}
     )
     return Replay(
         find_rollback_source(archive, receipts),
