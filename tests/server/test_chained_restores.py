@@ -264,9 +264,14 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips, s
             with contextlib.suppress(InputError):
                 key_options = [option for option in options if option == "--replace-server-key"]
                 report = restore_in_place(cluster, backup_directory, *key_options)
-            if not has_skips:  # only the copies have the recent shares that an earlier attempt omitted
-                options += create_copy_options(cluster)
-        report = report or restore_in_place(cluster, backup_directory, *options)
+        try:
+            report = report or restore_in_place(cluster, backup_directory, *options)
+        except InputError as error:
+            # Only the copies have the recent shares that an earlier restore without --receipts omitted.
+            if not starts_without_receipts or has_skips or "the rollout change" not in str(error):
+                raise
+            assert str(error).count("cannot apply") == str(error).count("): the rollout change")
+            report = restore_in_place(cluster, backup_directory, *options, *create_copy_options(cluster))
         assert cluster.read_state() == expected_state
         for failure in report["skipped_receipts"]:
             assert "has later receipts" in failure or any(name in failure for name in discarded_names)
