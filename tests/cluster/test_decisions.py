@@ -54,6 +54,15 @@ def test_replaced_machine_does_not_evict_its_replacement():
     assert decide_action(own, replace(leader, peer_disk_ids={"a": "replacement"})) is Action.WAIT
 
 
+def test_stale_disk_id_is_ignored_only_if_a_majority_of_voters_is_current():
+    own = create_report("a", defect="old")
+    voters = [create_report(name, role=EtcdRole.FOLLOWER) for name in "bcd"]
+    peer = replace(create_report("e", role=EtcdRole.FOLLOWER), peer_disk_ids={"a": "other"}, is_stale=True)
+    assert decide_start(own, [*voters, peer], 5).action is Action.REJOIN
+    assert decide_start(own, [*voters[:2], peer], 5).action is Action.WAIT
+    assert decide_start(own, [*voters, replace(peer, is_stale=False)], 5).action is Action.WAIT
+
+
 def test_archive_behind_the_trim_index_prevents_voting():
     own = create_report("a", archive=ArchiveStatus(49, b"", 0))
     assert decide_action(own, create_report("b", role=EtcdRole.LEADER)) is Action.WAIT

@@ -3,6 +3,7 @@
 import struct
 
 import google_crc32c
+import pytest
 
 from fleetgrad.storage.etcd_wal import LogPosition, WalReader
 
@@ -79,3 +80,26 @@ def test_torn_or_corrupt_state_never_raises_the_position(tmp_path):
             assert (position.term, position.commit_index) in ((2, 20_000), (2, 70_000))
             write_segment(tmp_path, 0, content)
             assert reader.read_position().commit_index == 70_000
+
+
+@pytest.mark.parametrize(
+    ("record", "expected_entry"),
+    [
+        pytest.param(create_entry(2, 11, b"/fleetgrad/v1/head"), (2, 10), id="read"),
+        pytest.param(create_entry(2, 11, b"/fleetgrad/v1/entries/7"), (2, 10), id="trim"),
+        pytest.param(
+            create_entry(2, 11, b"/fleetgrad/v1/head /fleetgrad/v1/entries/7"), (2, 11), id="append"
+        ),
+        pytest.param(create_entry(2, 11, b"/fleetgrad/v1/removal/member"), (2, 11), id="removal decision"),
+        pytest.param(create_record(2, 1, 2, 11), (2, 11), id="change of membership"),
+        pytest.param(create_entry(3, 11), (3, 11), id="new term"),
+        pytest.param(create_record(5, 11, 2), (2, 11), id="snapshot"),
+    ],
+)
+def test_last_required_entry_is_the_last_that_a_majority_must_have(tmp_path, record, expected_entry):
+    write_segment(
+        tmp_path, 0, encode_segment(create_entry(2, 10), record, create_entry(expected_entry[0], 12))
+    )
+    reader = WalReader(tmp_path)
+    reader.read_position()
+    assert reader.last_required_entry == expected_entry

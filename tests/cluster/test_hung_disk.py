@@ -5,16 +5,18 @@ import signal
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.log_file import get_log_path
+from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.server.supervisor.membership import Rejoiner
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import EtcdError
 from fleetgrad.storage.etcd_wal import LogPosition
 from tests.cluster.harness import wait_until
 from tests.cluster.sync_delay import delay_syncs
-from tests.cluster.test_membership import A, B, C
+from tests.cluster.test_membership import A, B, C, D, E
 
 HANG_SECONDS = 900
 
@@ -64,7 +66,7 @@ def move_leadership(cluster, name):
 def test_restarted_replica_serves_while_the_disk_of_the_former_leader_hangs(cluster):
     move_leadership(cluster, A)
     member_ids = [cluster.get_member_id(name) for name in cluster.names]
-    with delay_syncs([process.pid for process in cluster.list_processes(A).values()], HANG_SECONDS):
+    with hang_disk(cluster, A):
         cluster.commit_entries(5, [B, C])
         cluster.stop_replicas(C)
         cluster.start_replica(C)
@@ -148,3 +150,44 @@ def test_intact_member_resumes_after_an_interrupted_rejoin_has_retired_its_ident
     cluster.assert_recovered()
     assert cluster.get_member_id(B) == member_id
     assert len(cluster.list_members(A)) == 3
+
+
+def hang_disk(cluster, name):
+    return delay_syncs([process.pid for process in cluster.list_processes(name).values()], HANG_SECONDS)
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_empty_disk_rejoins_while_the_disk_of_a_peer_hangs(five_replicas):
+    cluster = five_replicas
+    move_leadership(cluster, A)
+    cluster.wait_for_report(E, lambda report: D in report.peer_disk_ids)
+    with hang_disk(cluster, E):
+        cluster.commit_entries(5, [A])
+        cluster.wait_for_report(E, lambda report: (report.disk_sync_seconds or 0) > 3)
+        cluster.kill_replicas(D)
+        cluster.wipe_disk(D)
+        cluster.start_replica(D)
+        cluster.wait_until_ready([D], 60)
+        cluster.commit_entries(5, [D])
+    cluster.assert_recovered()
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_non_voter_of_a_replica_whose_disk_hangs_is_removed_for_another_rejoin(five_replicas):
+    cluster = five_replicas
+    move_leadership(cluster, A)
+    cluster.kill_replicas(D)
+    marker_store = MarkerStore(cluster.configs[D])
+    marker_store.save_marker(replace(marker_store.load_marker(), defect="etcd's database is damaged"))
+    with hang_disk(cluster, E):
+        cluster.commit_entries(5, [A])
+        cluster.call_log(A, lambda log: Rejoiner(cluster.configs[E]).add_new_identity(log.etcd, [], []))
+        cluster.start_replica(D)
+        cluster.wait_until_ready([D], 60)
+        cluster.commit_entries(5, [D])
+    cluster.kill_replicas(E)
+    cluster.wipe_disk(E)
+    cluster.start_replica(E)
+    cluster.assert_recovered()

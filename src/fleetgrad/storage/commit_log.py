@@ -26,17 +26,21 @@ from fleetgrad.storage.etcd_client import (
 __all__ = [
     "KEY_PREFIX",
     "MAX_ENTRY_BYTES",
+    "REMOVAL_KEY_PREFIX",
     "CommitLog",
     "CorruptLogError",
     "EtcdError",
     "LogBounds",
     "NoQuorumError",
     "TrimmedError",
+    "is_append_request",
 ]
 
 KEY_PREFIX = b"/fleetgrad/v1/"
+REMOVAL_KEY_PREFIX = KEY_PREFIX + b"removal/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"
+_ENTRY_KEY_PREFIX = KEY_PREFIX + b"entries/"
 _PAGE_ENTRY_COUNT = MAX_RESPONSE_BYTES // MAX_ENTRY_BYTES - 1
 _READ_TIMEOUT_SECONDS = 5.0
 _END_INDEX = 10**19
@@ -63,7 +67,12 @@ def _encode_index(index: int) -> bytes:
 
 
 def _encode_entry_key(index: int) -> bytes:
-    return KEY_PREFIX + b"entries/" + _encode_index(index)
+    return _ENTRY_KEY_PREFIX + _encode_index(index)
+
+
+def is_append_request(data: bytes) -> bool:
+    """`data` is a Raft entry, which contains the keys of its request verbatim."""
+    return _HEAD_KEY in data and _ENTRY_KEY_PREFIX in data
 
 
 def _add_checksum(key: bytes, content: bytes) -> bytes:

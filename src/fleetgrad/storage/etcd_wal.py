@@ -18,6 +18,8 @@ from google.protobuf import message_factory
 from google.protobuf.descriptor_pb2 import FieldDescriptorProto, FileDescriptorProto
 from google.protobuf.message import DecodeError
 
+from fleetgrad.storage.commit_log import REMOVAL_KEY_PREFIX, is_append_request
+
 SEGMENT_BYTES = 64_000_000
 DAMAGED_FILE_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 """How a read reports an unreadable sector or a failed checksum of the file system."""
@@ -72,6 +74,8 @@ class WalReader:
         self._last_entry = self._last_snapshot = (0, 0)
         self.member_id = 0
         """Known after `read_position`."""
+        self.last_required_entry = (0, 0)
+        """Later entries have the same term, and are neither appends nor changes of membership."""
 
     def read_position(self) -> LogPosition | None:
         """Return a position that is synced to disk, or None if there is no WAL."""
@@ -95,15 +99,23 @@ class WalReader:
                 if record_type == _SNAPSHOT_TYPE:
                     snapshot = _Snapshot.FromString(data)
                     self._last_snapshot = max(self._last_snapshot, (snapshot.term, snapshot.index))
+                    self.last_required_entry = max(self.last_required_entry, self._last_snapshot)
+                elif record_type == _ENTRY_TYPE:
+                    self._record_entry(data)
             if _METADATA_TYPE in last_data:
                 self.member_id = _Metadata.FromString(last_data[_METADATA_TYPE]).member_id
-            if _ENTRY_TYPE in last_data:
-                entry = _Entry.FromString(last_data[_ENTRY_TYPE])
-                self._last_entry = (entry.term, entry.index)
             if _STATE_TYPE in last_data:
                 self._state = _HardState.FromString(last_data[_STATE_TYPE])
             if last_data:
                 os.fdatasync(segment.fileno())
+
+    def _record_entry(self, data: bytes) -> None:
+        """A nonzero type is a change of membership."""
+        entry = _Entry.FromString(data)
+        is_new_term = entry.term != self._last_entry[0]
+        self._last_entry = (entry.term, entry.index)
+        if is_new_term or entry.type or is_append_request(data) or REMOVAL_KEY_PREFIX in data:
+            self.last_required_entry = max(self.last_required_entry, self._last_entry)
 
     def _iterate_valid_records(self, segment: BinaryIO) -> Iterator[tuple[int, bytes]]:
         """Yield (type, data). The next call reads an invalid record again, as etcd may be writing it."""

@@ -38,12 +38,17 @@ from fleetgrad.server.supervisor.membership import (
 from fleetgrad.server.supervisor.non_voter import NonVoterDetector
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.recovery import (
+    STALE_REPORT_SECONDS,
+    START_DEFECT,
     Action,
     StartDecision,
     decide_start,
     find_archive_gap,
     find_defect,
     is_foreign_peer,
+    is_log_redundant,
+    list_stalled_names,
+    may_exclude_disk,
     merge_progress,
 )
 from fleetgrad.server.supervisor.reports import (
@@ -148,6 +153,7 @@ class EtcdMember:
         self._catch_up_index = 0
         self._prefers_rejoin = False
         self._is_identity_adopted = False
+        self._observation_time = time.monotonic()
         self.report = ReplicaReport(
             config.name,
             self._markers.load_marker(),
@@ -159,6 +165,10 @@ class EtcdMember:
         """The replica whose member is in the etcd directory. Empty while that is unknown."""
         if self._has_peer_disk:
             self._ignore_disk(self._disk_owner_name)
+
+    @property
+    def is_report_stale(self) -> bool:
+        return time.monotonic() - self._observation_time > STALE_REPORT_SECONDS
 
     @property
     def _has_peer_disk(self) -> bool:
@@ -223,6 +233,7 @@ class EtcdMember:
         report = replace(
             self.report,
             position=None if self._has_peer_disk else await asyncio.to_thread(self._wal.read_position),
+            last_required_entry=self._wal.last_required_entry,
             archive=archive,
             peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
             peer_response_seconds={peer.name: seconds for peer, seconds in responses},
@@ -230,6 +241,7 @@ class EtcdMember:
             etcd_database_bytes=status.db_size if status else 0,
         )
         self.report, *peers = self._log_watchdog.correct_roles([report, *peers])
+        self._observation_time = time.monotonic()
         is_non_voter = await self._non_voter_detector.detect_non_voter(
             self._wal.member_id, self.report, peers
         )
@@ -473,7 +485,12 @@ class EtcdMember:
         if fault := await self._find_external_fault(peers):
             return fault
         if self._watchdog.fails_repeatedly and action is Action.RESUME:
-            reason = f"{self._binary} exits repeatedly, as it does after a downgrade; see the replica's log"
+            report = replace(self.report, processes={"etcd": self._process.get_report()})
+            if may_exclude_disk(report, peers, len(self._config.replicas)):
+                # The member must stay stopped: with a reinstated old disk, it could outvote the highest log.
+                await self._save_marker(replace(report.marker, defect=START_DEFECT))
+                return START_DEFECT
+            reason = self._describe_repeated_exits(peers)
         if not self._process.may_start:
             return reason
         marker = replace(self.report.marker, defect="")
@@ -496,9 +513,7 @@ class EtcdMember:
             if await etcd.confirm_revision(REQUEST_TIMEOUT_SECONDS) == EMPTY_REVISION:
                 # A rejoin writes keys, and `find_log_loss` initializes the log only in an empty database.
                 return f"{reason}; the other replicas must initialize the log"
-            stalled_names = [
-                p.name for p in peers if p.etcd_role is EtcdRole.STOPPED or find_archive_gap(p, peers)
-            ]
+            stalled_names = list_stalled_names(peers)
             peer_urls = await self._rejoiner.add_new_identity(etcd, [p.name for p in peers], stalled_names)
             self._watchdog.clear_failures()
             marker = replace(marker, initial_member_disk_ids=[])
@@ -516,6 +531,18 @@ class EtcdMember:
         self._process.start(command, build_etcd_environment())
         self._hang_watchdog.record_start()
         return f"starting etcd with action={action.value}: {reason}"
+
+    def _describe_repeated_exits(self, peers: Sequence[ReplicaReport]) -> str:
+        detail = (
+            f"{self._binary} exits repeatedly, as it does with a damaged database or after a downgrade; "
+            "see the replica's log"
+        )
+        if len(peers) == len(self._config.peers) and not is_log_redundant(self.report, peers):
+            detail += (
+                "; no other disk has its last entries, so if it is damaged and the others form no quorum, "
+                "restore the cluster from an archive (docs/recovery.md)"
+            )
+        return detail
 
     def _delete_member_directory(self) -> None:
         """The rename is atomic, so a crash cannot leave a partial directory that passes for a whole one."""

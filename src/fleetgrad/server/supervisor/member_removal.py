@@ -11,7 +11,7 @@ that of the last decision or has no effect.
 import secrets
 from collections.abc import Sequence
 
-from fleetgrad.storage.commit_log import KEY_PREFIX
+from fleetgrad.storage.commit_log import REMOVAL_KEY_PREFIX
 from fleetgrad.storage.etcd_client import (
     REQUEST_TIMEOUT_SECONDS,
     EtcdClient,
@@ -23,8 +23,8 @@ from fleetgrad.storage.etcd_client import (
     build_put,
 )
 
-_TOKEN_KEY = KEY_PREFIX + b"removal/token"
-_DECISION_KEY = KEY_PREFIX + b"removal/member"
+_TOKEN_KEY = REMOVAL_KEY_PREFIX + b"token"
+_DECISION_KEY = REMOVAL_KEY_PREFIX + b"member"
 
 
 def _encode_member_id(member_id: int) -> bytes:

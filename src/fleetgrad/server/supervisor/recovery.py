@@ -9,8 +9,14 @@ import enum
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fleetgrad.server.supervisor.markers import RaftProgress
-from fleetgrad.server.supervisor.reports import ReplicaReport
+from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
+
+START_DEFECT = "etcd cannot start from its directory"
+"""Markers store this text, and peers compare it."""
+STALE_REPORT_SECONDS = 5.0
 
 
 class Action(enum.Enum):
@@ -76,6 +82,26 @@ def find_archive_gap(own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
     return ""
 
 
+def list_stalled_names(peers: Sequence[ReplicaReport]) -> list[str]:
+    """Return the peers that cannot complete a rejoin at present."""
+    return [
+        peer.name
+        for peer in peers
+        if peer.etcd_role is EtcdRole.STOPPED
+        or peer.is_stale
+        or (peer.disk_sync_seconds or 0) > STALE_REPORT_SECONDS
+        or find_archive_gap(peer, peers)
+    ]
+
+
+def _is_machine_replaced(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> bool:
+    """A stale report may name this machine's previous disk, so a majority of current voters overrides it."""
+    current_peers = [peer for peer in peers if not peer.is_stale]
+    if sum(peer.has_quorum for peer in current_peers) > replica_count // 2:
+        peers = current_peers
+    return any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers)
+
+
 def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> StartDecision:
     """Decide for the stopped member of `own`, given the reports of the peers that answered."""
     reports = [own, *peers]
@@ -93,7 +119,7 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_cou
         own.marker.disk_id in r.marker.initial_member_disk_ids for r in reports
     ):
         return StartDecision(Action.CREATE, "this disk is an initial member")
-    if any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers):
+    if _is_machine_replaced(own, peers, replica_count):
         # A replaced machine that returns must not evict its replacement.
         return StartDecision(Action.WAIT, f"{defect}; the peers reach another machine as {own.name}")
     if any(peer.has_quorum for peer in peers):
@@ -114,6 +140,45 @@ def _decide_creation(reports: Sequence[ReplicaReport]) -> StartDecision:
     return StartDecision(Action.CREATE, "all replicas are new")
 
 
+def _get_last_entries(reports: Sequence[ReplicaReport]) -> dict[str, tuple[int, int]]:
+    """The disk of an unfinished rejoin has no vote, so it counts as empty."""
+    return {r.name: r.position.last_entry for r in reports if r.position and not r.is_disconnected_non_voter}
+
+
+def is_log_redundant(report: ReplicaReport, others: Sequence[ReplicaReport]) -> bool:
+    """Return whether the highest log of `others` has each change in `report`'s log that may be committed.
+
+    The commit index on disk does not suffice: etcd writes it only with the next entry.
+    """
+    if report.position is None:
+        return True
+    highest_entry = max(_get_last_entries(others).values(), default=(0, 0))
+    commit_index = max(progress.commit_index for progress in merge_progress([report, *others]).values())
+    required_entry = report.last_required_entry or report.position.last_entry
+    return highest_entry >= required_entry and highest_entry[1] >= commit_index
+
+
+def _select_candidate_disks(reports: Sequence[ReplicaReport]) -> Sequence[ReplicaReport]:
+    """Omit the disks with `START_DEFECT`, unless a majority needs their votes or their entries."""
+    usable = [report for report in reports if report.marker.defect != START_DEFECT]
+    is_sufficient = len(_get_last_entries(usable)) > len(reports) // 2 and all(
+        is_log_redundant(report, usable) for report in reports if report not in usable
+    )
+    return usable if is_sufficient else reports
+
+
+def may_exclude_disk(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> bool:
+    """Return whether saving `START_DEFECT` lets a suspect disk be reinstated in place of `own`.
+
+    Each supervisor publishes its member's failure before it fetches `peers`, so two never do this at once.
+    """
+    if len(peers) + 1 < replica_count or any(peer.has_quorum or peer.is_etcd_failing for peer in peers):
+        return False
+    excluded = replace(own, marker=replace(own.marker, defect=START_DEFECT))
+    has_suspect = any(peer.position and peer.marker.defect for peer in peers)
+    return own.is_etcd_failing and has_suspect and excluded not in _select_candidate_disks([excluded, *peers])
+
+
 def _decide_reinstatement(
     own: ReplicaReport, reports: Sequence[ReplicaReport], defect: str, recorded_commit_index: int
 ) -> StartDecision:
@@ -121,12 +186,9 @@ def _decide_reinstatement(
 
     Suspect disks are reinstated one at a time, highest log first, until exactly a majority may run. Every
     election then needs the vote of the highest log, which holds each committed entry that is on any disk.
-    The disk of an unfinished rejoin has no vote, so it counts as empty.
     """
     majority_count = len(reports) // 2 + 1
-    last_entries = {
-        r.name: r.position.last_entry for r in reports if r.position and not r.is_disconnected_non_voter
-    }
+    last_entries = _get_last_entries(_select_candidate_disks(reports))
     suspects = [r.name for r in reports if r.name in last_entries and (r.marker.defect or r.name == own.name)]
     if len(last_entries) - len(suspects) >= majority_count:
         return StartDecision(Action.WAIT, f"{defect}; the other replicas must form a quorum")

@@ -86,6 +86,14 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     """The duration of the last request for each peer's report, if it succeeded."""
     disk_free_bytes: int | None = None
     """None before release 0.7.0."""
+    last_required_entry: tuple[int, int] | None = None
+    """See `WalReader`. None if it is unknown."""
+    is_stale: bool = False
+    """The supervisor has not updated its observations for seconds, as on a hung or failed disk."""
+
+    @property
+    def is_etcd_failing(self) -> bool:
+        return "etcd" in self.processes and self.processes["etcd"].is_failing
 
     @property
     def is_storage_only(self) -> bool:

@@ -98,6 +98,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                 processes=process_reports,
                 disk_sync_seconds=disk_probe.sync_seconds,
                 disk_free_bytes=disk_probe.free_bytes,
+                is_stale=member.is_report_stale,
                 release=__version__,
             )
             return create_document_response(replace(report, job_problem=read_job_problem(config)))
