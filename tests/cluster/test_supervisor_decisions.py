@@ -40,7 +40,9 @@ class MockReplica:
             "EtcdClient": Mock(return_value=self.etcd),
             "create_etcd_client": Mock(return_value=self.etcd),
             "ArchiverClient": lambda *_: Mock(fetch_status=AsyncMock(return_value=ARCHIVE)),
-            "WalReader": lambda _: Mock(read_position=lambda: POSITION, last_required_entry=None),
+            "WalReader": lambda _: Mock(
+                read_position=lambda: POSITION, last_required_entry=None, has_replaced_segment=False
+            ),
             "CpuWaitMeter": lambda: Mock(measure_wait_seconds=lambda _: 0),
             "NonVoterDetector": lambda *_: Mock(detect_non_voter=AsyncMock(return_value=False)),
             "fetch_timed_reports": AsyncMock(side_effect=lambda *_: [(peer, 0.01) for peer in self.peers]),

@@ -76,12 +76,20 @@ class WalReader:
         """Known after `read_position`."""
         self.last_required_entry = (0, 0)
         """Later entries have the same term, and are neither appends nor changes of membership."""
+        self._inodes: dict[str, int] = {}
+        self.has_replaced_segment = False
+        """A running etcd then writes to a file that is no longer in its directory."""
 
     def read_position(self) -> LogPosition | None:
         """Return a position that is synced to disk, or None if there is no WAL."""
         segments = sorted(self._directory.glob("*.wal"))
         if not segments:
             return None
+        inodes = {segment.name: segment.stat().st_ino for segment in segments[-2:]}
+        self.has_replaced_segment |= any(
+            self._inodes.get(name, inode) != inode for name, inode in inodes.items()
+        )
+        self._inodes = inodes
         # A new segment repeats the state, but not the last entry.
         for segment in segments[-2:]:
             if segment.name > self._segment_name:

@@ -5,7 +5,9 @@ import contextlib
 import logging
 import os
 import sqlite3
+from collections import deque
 from collections.abc import Sequence
+from http import HTTPStatus
 from pathlib import Path
 
 import aiohttp
@@ -90,20 +92,17 @@ async def forward_archive_file(
 
 
 async def _download_file(session: aiohttp.ClientSession, url: str, path: Path) -> None:
-    """Wait for a peer that is verifying its archive: that is still far faster than applying its entries."""
-    for _ in range(_MAX_ATTEMPT_COUNT):
-        response = await session.get(url, timeout=_DOWNLOAD_TIMEOUT)
-        if response.status != web.HTTPServiceUnavailable.status_code:
-            break
-        response.close()
-        await asyncio.sleep(_RETRY_SECONDS)
-    async with response:
-        response.raise_for_status()
+    async with session.get(url, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True) as response:
         with contextlib.ExitStack() as stack:
             file = stack.enter_context(receive_archive_file(path))
             async for chunk in response.content.iter_any():
                 file.write(chunk)
             await asyncio.to_thread(stack.pop_all().close)  # the verification must not delay heartbeats
+
+
+def _is_peer_busy(error: Exception) -> bool:
+    """Waiting for a peer that verifies its archive is still far faster than applying its entries."""
+    return isinstance(error, aiohttp.ClientResponseError) and error.status == HTTPStatus.SERVICE_UNAVAILABLE
 
 
 async def copy_archive_from_peer(
@@ -112,17 +111,24 @@ async def copy_archive_from_peer(
     """Create the absent archive at `path` from the first peer that delivers an intact one, if any does."""
     remove_database(path)
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
-    for peer, status in zip(peers, statuses, strict=True):
-        if (
-            status is None
-            or status.head_index < min_head_index
-            or status.has_later_format
-            or status.is_damaged
-        ):
-            continue
-        logger.info("copying the archive of %s at head_index=%d", peer.url, status.head_index)
+    attempts = deque(
+        (peer.url, status.head_index, 1)
+        for peer, status in zip(peers, statuses, strict=True)
+        if status
+        and status.head_index >= min_head_index
+        and not (status.has_later_format or status.is_damaged)
+    )
+    while attempts:
+        url, head_index, attempt_count = attempts.popleft()
+        if attempt_count == 1:
+            logger.info("copying the archive of %s at head_index=%d", url, head_index)
+        else:
+            await asyncio.sleep(_RETRY_SECONDS / (len(attempts) + 1))
         try:
-            await _download_file(session, peer.url + _FILE_TARGET, path)
+            await _download_file(session, url + _FILE_TARGET, path)
             return
         except (aiohttp.ClientError, OSError, sqlite3.OperationalError, DamagedArchiveError) as error:
-            logger.warning("cannot copy the archive of %s: %s", peer.url, error)
+            if _is_peer_busy(error) and attempt_count < _MAX_ATTEMPT_COUNT:
+                attempts.append((url, head_index, attempt_count + 1))
+            else:
+                logger.warning("cannot copy the archive of %s: %s", url, error)

@@ -380,6 +380,8 @@ class EtcdMember:
         defect = marker.defect or self._find_runtime_defect(peers)
         if not self._process.is_running:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
+        elif self._wal.has_replaced_segment:
+            defect = defect or "etcd's write-ahead log was replaced while etcd ran"
         marker = replace(marker, defect=defect)
         self.report = replace(self.report, marker=marker)
         if self._has_peer_disk:
