@@ -13,6 +13,12 @@ def read_price_factor(directory, title, price_unit=""):
     return read_unit_factors(table, "price", [], PRICE_UNITS, ("price_unit", price_unit), False)[0]
 
 
+def read_factor_with_currency(directory, title):
+    (directory / "tariff.csv").write_text(f"{title}\nstart,price,currency\n00:00,12,GBP\n")
+    table = read_table(directory / "tariff.csv", ["start", "price", "currency"], "start, price")
+    return read_unit_factors(table, "price", ["currency"], PRICE_UNITS, ("price_unit", ""), False)[0]
+
+
 @pytest.mark.parametrize(
     ("title", "expected_factor"),
     [
@@ -54,6 +60,9 @@ def read_price_factor(directory, title, price_unit=""):
         ("Priser i øre pr. kWh", 0.01),
         ("Hinta snt/kWh", 0.01),
         ("Preise in Euro pro MWh", 0.001),
+        ("Tariff C price per kWh", 1.0),
+        ("Tarif C (kr/kWh)", 1.0),
+        ("Day-ahead GR price per MWh", 0.001),
         ("Tariff of Pence Road", 1.0),
         ("Rates in central stations", 1.0),
     ],
@@ -73,6 +82,9 @@ def test_price_unit_in_a_title_is_applied(tmp_path, title, expected_factor):
         "Charge in cents is 98",
         "Feed-in tariff (c/kWh) - 5.5",
         "Export rate (p/kWh),Flat,15",
+        "Climate Change Levy (p/unit) not included",
+        "Netzentgelte in ct pro kWh sind nicht enthalten",
+        "Prices in dollars (your bill shows them as cents)",
         "Prices (EUR MWh)",
         "Export rate (c/kWh),5.5/3.3",
         "Export rate (c/kWh): 5 may vary",
@@ -97,10 +109,19 @@ def test_title_unit_before_a_number_must_agree_with_other_statements(tmp_path, s
     title = f"Unit rates (p/kWh){suffix}"
     with pytest.raises(InputError, match="disagree"):
         read_price_factor(tmp_path, f"{title}\nMultiply by 10 for GBP/MWh")
-    (tmp_path / "tariff.csv").write_text(f"{title}\nstart,price,currency\n00:00,12,GBP\n")
-    table = read_table(tmp_path / "tariff.csv", ["start", "price", "currency"], "start, price")
+    with pytest.raises(InputError, match=r"disagree|another amount"):
+        read_factor_with_currency(tmp_path, title)
+
+
+@pytest.mark.parametrize("title", ["Economy 7 (p/kWh)", "Unit rates (p/kWh) [1]", "Economy 7 in pence"])
+def test_currency_column_does_not_discard_a_subunit_in_the_title(tmp_path, title):
+    with pytest.raises(InputError, match="another amount"):
+        read_factor_with_currency(tmp_path, title)
+
+
+def test_watt_hours_in_a_title_must_agree_with_a_note(tmp_path):
     with pytest.raises(InputError, match="disagree"):
-        read_unit_factors(table, "price", ["currency"], PRICE_UNITS, ("price_unit", ""), False)
+        read_price_factor(tmp_path, "Consumption (Wh)\nDivide by 1000 for values in kWh")
 
 
 def test_subunit_before_a_currency_sign_is_not_ignored(tmp_path):

@@ -47,3 +47,9 @@ def test_clock_ahead_hides_no_device_without_the_time_of_a_peer(tmp_path, monkey
 def test_unknown_subunit_in_a_title_is_refused(tmp_path):
     with pytest.raises(InputError):
         read_price_factor(tmp_path, "Rates (fils/kWh)")
+
+
+@pytest.mark.xfail(strict=True, reason="latency-3: a title's only unit applies to the rows")
+def test_note_in_a_title_does_not_scale_the_prices(tmp_path):
+    with pytest.raises(InputError):
+        read_price_factor(tmp_path, "Levy (p/kWh) not included")

@@ -17,6 +17,7 @@ _HUNDREDTH_NAMES = (
 )
 HUNDREDTHS = f"¢ c ct cts eurct usc snt sen gr p ore rp {_HUNDREDTH_NAMES}".split()
 _PER = r" ?(?:/|per\b|an?\b) ?"
+_FOREIGN_PER = r"(?:pro|pr\.?|par|por|je)"
 _PERIOD = r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
@@ -25,10 +26,16 @@ _SUBUNIT = (
     rf"(?!(?:{_OTHER_DENOMINATOR})?{_PER}{_PERIOD})"
 )
 _UNIT_PATTERN = re.compile(
-    rf"(?:{_HUNDREDTH} (?:\S{{1,3}} )?)?\S{{1,10}} ?(?:/|per) ?[km]?wh\b|{_HUNDREDTH} ?(?:/|per) ?unit\b"
+    rf"(?:{_HUNDREDTH}(?<!\b\w) (?:€ |(?=€|d'euro)))?\S{{1,10}}(?: ?(?:/|per) ?| {_FOREIGN_PER} )[km]?wh\b"
+    rf"|{_HUNDREDTH} ?(?:/|per) ?unit\b"
     rf"|(?:\b(?:in|as|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
-    rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?|\bmwh\b",
+    rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?|\bm?wh\b",
     re.IGNORECASE,
+)
+_INFORMAL_PATTERN = re.compile(rf"(?i)^as\b|unit$| {_FOREIGN_PER} ")
+"""These phrases apply to the rows only after `_PRICE_LABEL_PATTERN`."""
+_PRICE_LABEL_PATTERN = re.compile(
+    r"(?i)\W*((unit )?(prices?|rates?)|(arbeits)?preise?|priser)?( (shown|in|i))*\W*"
 )
 _YEAR = r"20[1-9]\d\b"
 _MONTH = rf"\b(?!(?-i:may))(?:{'|'.join([*calendar.month_name[1:], *calendar.month_abbr[1:]])}|sept)\b"
@@ -42,7 +49,7 @@ _NON_AMOUNT_PATTERN = re.compile(
             r"\d+(?::\d\d)+",  # a time
             r"\d+[ -]?(?:min|minute|hour)s?\b",
             r"\d+(?:[.,]\d+)? ?%",
-            r"\b[a-z]{1,3}\d\w*",  # a code, such as DK1 or FY27
+            r"\b[a-z]{1,3}\d\d?[a-z]*\b",  # a code, such as DK1 or FY27
         ]
     ),
     re.IGNORECASE,
@@ -51,12 +58,11 @@ _NON_AMOUNT_PATTERN = re.compile(
 
 def abbreviate_energy_units(text: str) -> str:
     text = re.sub(r"(?i)\b([km]w)[/-]h\b", r"\1h", re.sub(r"(?i)\bppkwh\b", "p/kWh", text))
-    text = re.sub(
+    return re.sub(
         r"(?i)\b(?:(?:(k)(?:ilo)?|(m)(?:ega)?)[ -]?)?w(?:att)?[ ·-]?(?:hours?|hrs?|stunden?|heures?)\b",
         r"\1\2wh",
         text,
     )
-    return re.sub(r"(?i)\b(?:pro|pr\.?|par|por|je)(?= [km]?wh\b)", "per", text)
 
 
 def _classify_phrase(prefix: str, phrase: str, suffix: str) -> UnitScope:
@@ -71,7 +77,8 @@ def _classify_phrase(prefix: str, phrase: str, suffix: str) -> UnitScope:
     if (
         re.search(r"\d", suffix)
         or re.match(r"(?i)[(\[](?!.*wh)", phrase)  # "(cents)" can follow any charge
-        or phrase.lower() == "mwh"
+        or phrase.lower() in ("wh", "mwh")
+        or (_INFORMAL_PATTERN.search(phrase) and not _PRICE_LABEL_PATTERN.fullmatch(prefix))
         or re.search(r"(?i)\b(feed.?in|export (rate|tariff)s?)\b", prefix)
         or (not phrase.lower().endswith("wh") and re.match(f"(?i){_OTHER_DENOMINATOR}", suffix))
     ):

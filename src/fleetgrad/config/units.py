@@ -40,6 +40,14 @@ def _find_unit_words(text: str, units: Units) -> list[str]:
     return [word for word in _split_words(text) if word in units]
 
 
+def _is_complete_unit(words: list[str], units: Units) -> bool:
+    return {units[word][0] for word in words if word in units} == dict(units.values()).keys()
+
+
+def _has_energy_unit(words: list[str]) -> bool:
+    return not KWH_PER_UNIT.keys().isdisjoint(words)
+
+
 def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -> float:
     factors: dict[str, float] = {}
     for word in words:
@@ -80,14 +88,17 @@ def read_unit_factors(
     column_words = _split_words(setting[1]) + _find_unit_words(header, units)
     amount_words = title_words[UnitScope.AMBIGUOUS] + title_words[UnitScope.OTHER_AMOUNT]
     # Only a complete unit of the column shows that an ambiguous phrase is about another amount.
-    is_complete = {units[word][0] for word in column_words if word in units} == dict(units.values()).keys()
-    ambiguous_words = [] if is_complete else title_words[UnitScope.AMBIGUOUS]
+    ambiguous_words = [] if _is_complete_unit(column_words, units) else title_words[UnitScope.AMBIGUOUS]
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)
     for texts in factors:
         try:
-            words = column_words + title_words[UnitScope.ROWS] + _split_words(" ".join(texts))
+            words = column_words + title_words[UnitScope.ROWS]
+            cells = [_split_words(text) for text in texts]
+            # A cell with only a currency does not show whether the prices are in its subunit.
+            words += [word for cell in cells if _has_energy_unit(cell) for word in cell]
             words += _select_implied_words(amount_words, words, units) + ambiguous_words
+            words += [word for cell in cells if not _has_energy_unit(cell) for word in cell]
             factors[texts] = _combine_factors(words, units, is_energy_required or "" in texts)
         except ValueError as error:
             problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"
