@@ -30,3 +30,4 @@ All three ran again in the same way after the later fixes:
 
 In 2 of the 12 failovers of 03413cf, and none of dba63b6, the round paused (203 rows of 213 required, and 187 of 205), so the version came with the next one.
 The rounds of this benchmark last 2.5 s, so a failover takes most of one. The likely cause is the higher adversary bound of [learning-1](learning-1-chosen-slots.md).
+At up to four times real time, with a small policy and 1,500 or 3,000 agents, a model tester saw no pause in 57 failovers. The worst delay was 2.28 s, on overloaded cores.
