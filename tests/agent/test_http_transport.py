@@ -1,17 +1,25 @@
 """`HttpTransport` against a server that hangs, or frames its response as a proxy may."""
 
 import contextlib
+import pickle
 import socket
+import subprocess
+import sys
 import threading
 import time
+from dataclasses import replace
 
 import pytest
 
 from fleetgrad.agent import http_client
 from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.identity import ReplicaAddress
+from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.agent.transports import HttpTransport
-from tests.agent.test_callbacks import refuse_thread
+from fleetgrad.policy.basis import BlockBasis
+from tests.agent.harness import SMALL_SPEC, World
+from tests.agent.test_callbacks import limit_thread_starts, refuse_thread
+from tests.c_client.harness import create_identity
 
 REQUEST, REPLY = bytes(100), b"reply"
 RESPONSES = {
@@ -33,6 +41,7 @@ def server():
 def transport(server):
     host, port = server.getsockname()
     with contextlib.closing(HttpTransport([ReplicaAddress(host, port, port)])) as transport:
+        transport.start_threads()
         yield transport
 
 
@@ -87,3 +96,32 @@ def test_close_cancels_a_hung_exchange(transport, server):
     with start_exchange(transport, server) as connection:
         transport.close()
         assert connection.recv(1) == b""
+
+
+def test_runtime_that_is_entered_after_a_fork_sends_requests(server, tmp_path):
+    program = """
+import os, pickle, sys
+from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.policy.basis import BlockBasis
+identity, state_directory = pickle.load(sys.stdin.buffer)
+runtime = AgentRuntime(identity, state_directory, BlockBasis(identity.spec), transport="http")
+if os.fork():
+    os.wait()
+else:
+    with runtime:
+        sys.stdin.buffer.read()
+"""
+    host, port = server.getsockname()
+    identity = replace(create_identity(World(SMALL_SPEC)), replicas=(ReplicaAddress(host, port, port),))
+    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, bufsize=0) as process:
+        pickle.dump((identity, tmp_path), process.stdin)
+        with server.accept()[0] as connection:
+            connection.settimeout(TIMEOUT_SECONDS)
+            assert connection.recv(2000).startswith(b"POST ")
+
+
+def test_runtime_starts_the_http_thread_before_the_first_request(tmp_path, monkeypatch):
+    monkeypatch.setattr(HttpTransport, "send_request", lambda *_: None)
+    identity, threads = create_identity(World(SMALL_SPEC)), limit_thread_starts(monkeypatch, 2)
+    with AgentRuntime(identity, tmp_path, BlockBasis(SMALL_SPEC), transport="http"):
+        assert "agent HTTP" in [thread.name for thread in threads]

@@ -63,6 +63,7 @@ def test_http_request_is_sent_at_the_task_limit_while_another_replica_hangs(clos
         transport = HttpTransport(
             [replace(closed_replica, http_port=server.getsockname()[1]), closed_replica]
         )
+        transport.start_threads()
         monkeypatch.setattr(threading.Thread, "start", refuse_thread)
         transport.send_request(Transmission(0, REQUESTS[0]))
         transport.send_request(Transmission(1, REQUESTS[1]))

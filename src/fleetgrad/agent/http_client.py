@@ -22,29 +22,38 @@ _MAX_RECEIVED_SIZE = _MAX_RESPONSE_SIZE + 2**16
 
 class HttpClient:
     def __init__(self) -> None:
+        self._loop: asyncio.AbstractEventLoop | None = None
+
+    def start_event_loop(self) -> asyncio.AbstractEventLoop:
+        """Start the loop and its thread at the first call. A fork preserves neither."""
+        if self._loop:
+            return self._loop
         runner = asyncio.Runner(loop_factory=asyncio.SelectorEventLoop)
-        self._loop = runner.get_loop()
+        loop = runner.get_loop()
         try:
             threading.Thread(target=_run_event_loop, args=[runner], name="agent HTTP", daemon=True).start()
         except RuntimeError:  # the process is at its task limit
-            self._loop.close()
+            loop.close()
             raise
+        self._loop = loop
+        return loop
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run `coroutine` in the client's thread, where it can await `post_request`."""
-        asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        asyncio.run_coroutine_threadsafe(coroutine, self.start_event_loop())
 
     def close(self) -> None:
         """Cancel the tasks, without waiting for the thread."""
-        with contextlib.suppress(RuntimeError):  # the loop is already closed
-            self._loop.call_soon_threadsafe(self._loop.stop)
+        if self._loop:
+            with contextlib.suppress(RuntimeError):  # the loop is already closed
+                self._loop.call_soon_threadsafe(self._loop.stop)
 
     async def post_request(self, replica: ReplicaAddress, endpoint: Endpoint, datagram: bytes) -> bytes:
         host = f"[{replica.host}]" if ":" in replica.host else replica.host
         # HTTPConnection would add a header, and send the body in a segment of its own.
         header = f"POST {EXCHANGE_PATH} HTTP/1.1\r\nHost: {host}:{replica.http_port}\r\n"
         header += f"Content-Length: {len(datagram)}\r\n\r\n"
-        loop, received = self._loop, b""
+        loop, received = asyncio.get_running_loop(), b""
         async with asyncio.timeout(MAX_ROUND_TRIP_SECONDS):
             with socket.socket(endpoint.family) as connection:
                 connection.setblocking(False)

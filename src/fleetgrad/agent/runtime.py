@@ -135,6 +135,7 @@ class AgentRuntime:
     def _start_threads(self, first_poll_result: queue.SimpleQueue[list[Transmission]]) -> None:
         for worker in self._workers:
             worker.start_thread()  # the process may be at its task limit by the first callback
+        self._transport.start_threads()
         name = f"agent {self._agent.identity.name}"
         self._thread = threading.Thread(
             target=self._run_agent, args=[first_poll_result], name=name, daemon=True

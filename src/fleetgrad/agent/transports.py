@@ -42,6 +42,9 @@ class Transport(Protocol):
     def has_reply(self) -> bool:
         """True if `receive_reply` has a result without reading from the network."""
 
+    def start_threads(self) -> None:
+        """Start the threads that the first `send_request` would otherwise start."""
+
     def send_request(self, transmission: Transmission) -> None:
         """Start the exchange, without waiting for its replies."""
 
@@ -74,6 +77,9 @@ class UdpTransport:
     @property
     def has_reply(self) -> bool:
         return bool(self._replies)
+
+    def start_threads(self) -> None:
+        """UDP exchanges run in the caller's thread."""
 
     def send_request(self, transmission: Transmission) -> None:
         route, datagram = self.routes[transmission.replica_index], transmission.datagram
@@ -150,6 +156,9 @@ class HttpTransport:
     @property
     def has_reply(self) -> bool:
         return not self._replies.empty()
+
+    def start_threads(self) -> None:
+        self._client.start_event_loop()
 
     def send_request(self, transmission: Transmission) -> None:
         replica_index, datagram = transmission
