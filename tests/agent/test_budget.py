@@ -1,6 +1,7 @@
 """The byte budget, measured at the link and not by the agent's own meter."""
 
 import contextlib
+import errno
 import random
 from itertools import pairwise
 
@@ -14,6 +15,7 @@ from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import RefusalReason, Request, Submission
 from tests.agent.harness import HOUR, Controller, World
+from tests.agent.test_lease import FailingStore
 
 DISTURBANCES = st.tuples(
     st.sampled_from(["restart", "restart_loop", "outage", "refusals", "policy_lost", "rebinding", "delay"]),
@@ -159,3 +161,32 @@ def test_agent_contributes_within_an_hour_after_a_restart_loop_in_an_outage(rest
     world.dead_replicas, applied_count = set(), device.count_applied()
     world.run_for(HOUR)
     assert device.count_applied() > applied_count
+
+
+def restart_with_unanswered_fetches_on_a_full_disk(**agent_options):
+    device = Controller(World(), delay_seconds=40, store=FailingStore(), **agent_options)
+    device.world.run_for(60)
+    assert device.requests and not device.replies
+    device.store.error_number = errno.ENOSPC
+    device.requests.clear()
+    device.start_agent()
+    return device
+
+
+def test_restored_reservations_do_not_block_the_uptime_share_on_a_full_disk():
+    device = restart_with_unanswered_fetches_on_a_full_disk()
+    device.world.run_for(2 * BUDGET_RETRY_SECONDS + 1)
+    assert device.requests
+
+
+@pytest.mark.parametrize(
+    ("byte_budget", "interval_seconds"),
+    [(30_000, 180), (30_000, 900), (100_000, 300), (300_000, 60), (300_000, 180)],
+)
+def test_budget_holds_if_each_restart_restores_the_same_reservations(byte_budget, interval_seconds):
+    device = restart_with_unanswered_fetches_on_a_full_disk(byte_budget=byte_budget)
+    device.world.change_blocks(100)
+    for _ in range(2 * HOUR // interval_seconds):
+        device.world.run_for(interval_seconds)
+        device.start_agent()
+    assert device.compute_max_hourly_bytes() <= byte_budget

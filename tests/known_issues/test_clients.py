@@ -12,6 +12,7 @@ from fleetgrad.agent.store import FileStore
 from fleetgrad.coordinator.entries import Revocation
 from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
+from tests.agent.test_budget import restart_with_unanswered_fetches_on_a_full_disk
 from tests.agent.test_lease import FailingStore, may_act, restart_offline
 from tests.agent.test_settings import PROVISIONED, update_job
 from tests.agent.test_short_sessions import run_sessions
@@ -144,3 +145,10 @@ def test_submit_keeps_an_unsaved_fault_if_the_replay_refusal_is_lost(c_device):
     c_device.submit_gradient(c_device.write_gradient(0, c_device.world.version))
     (session,) = c_device.world.gateways[0].list_sessions()
     assert session.fault == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="followup-5: reservations block the credit")
+def test_restored_reservations_do_not_delay_the_first_fetch_on_a_full_disk():
+    device = restart_with_unanswered_fetches_on_a_full_disk()
+    device.world.run_for(1)
+    assert device.requests

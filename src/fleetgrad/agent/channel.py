@@ -152,9 +152,18 @@ class Channel:
         return sum(byte_counts) + (0 if self.link.is_slow else self.meter.sum_restored_reservations(now))
 
     def seal_request(
-        self, request: Request, base: Policy | None, byte_limit: float, is_hedge: bool, now: float
+        self,
+        request: Request,
+        base: Policy | None,
+        byte_limit: float,
+        is_hedge: bool,
+        now: float,
+        withheld_bytes: float = 0.0,
     ) -> Transmission | None:
-        """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`."""
+        """Number and seal `request`, unless it and its replies could take the hour past `byte_limit`.
+
+        `withheld_bytes`, which an unsaved meter took from `byte_limit`, count for `_MAX_RESTORED_SHARE`.
+        """
         request.counter, request.cookie = (self._counter + 1) & _MAX_COUNTER, self._cookie
         if self.has_old_replica(now):
             request.report = None
@@ -168,12 +177,12 @@ class Channel:
         error_bytes = get_icmp_error_size(plaintext, self._overhead) + REQUEST_OVERHEAD
         reserved_bytes = max(reserved_bytes, _MAX_COPY_COUNT * error_bytes)
         sent_bytes = len(plaintext) + REQUEST_OVERHEAD + sum(self._overhead)
-        if not _fits_budget(self.meter, sent_bytes, reserved_bytes, byte_limit, now):
+        if not _fits_budget(self.meter, sent_bytes, reserved_bytes, byte_limit, withheld_bytes, now):
             # Only a fetch may rely on the wall clock. Its reply confirms or refutes the downtime.
             if request.fetch is None or is_hedge or not (aged_meter := self.meter.aged_meter):
                 return None
             aged_meter.reserved_bytes = self.meter.reserved_bytes
-            if not _fits_budget(aged_meter, sent_bytes, reserved_bytes, byte_limit, now):
+            if not _fits_budget(aged_meter, sent_bytes, reserved_bytes, byte_limit, withheld_bytes, now):
                 return None
         self._counter = request.counter
         self.meter.record_bytes(sent_bytes, now)
@@ -332,13 +341,18 @@ class Channel:
 
 
 def _fits_budget(
-    meter: ByteMeter, sent_bytes: int, reserved_bytes: int, byte_limit: float, now: float
+    meter: ByteMeter,
+    sent_bytes: int,
+    reserved_bytes: int,
+    byte_limit: float,
+    withheld_bytes: float,
+    now: float,
 ) -> bool:
     if meter.get_committed_bytes(now) + sent_bytes + reserved_bytes > byte_limit:
         return False
     restored_bytes = meter.sum_restored_reservations(now - _RESTORED_WINDOW_SECONDS)
     total_reserved_bytes = restored_bytes + meter.reserved_bytes + reserved_bytes
-    return not restored_bytes or total_reserved_bytes <= _MAX_RESTORED_SHARE * byte_limit
+    return not restored_bytes or total_reserved_bytes <= _MAX_RESTORED_SHARE * (byte_limit + withheld_bytes)
 
 
 def get_icmp_error_size(datagram: bytes, overhead: Overhead) -> int:

@@ -84,12 +84,14 @@ class Sender:
     def min_byte_budget(self) -> int:
         return math.ceil(self._channel.get_max_fetch_bytes(1) / _FETCH_SHARE)
 
-    def _compute_budget(self, now: float) -> float:
+    def _compute_budget(self, now: float, has_credit: bool = True) -> float:
         """With `has_unsaved_meter`, a process gets only its uptime's share of the hour's budget."""
         if not self.has_unsaved_meter or (uptime_seconds := now - self._start_time) >= HOUR_SECONDS:
             return self._byte_budget
         meter = self._channel.meter
         restored_bytes = meter.get_committed_bytes(now) - meter.reserved_bytes - meter.process_bytes
+        if not has_credit:
+            return restored_bytes / _FETCH_SHARE + uptime_seconds / HOUR_SECONDS * self._byte_budget
         share = max(uptime_seconds, _MIN_CREDITED_UPTIME_SECONDS) / HOUR_SECONDS
         process_budget = max(share * self._byte_budget, self.min_byte_budget)
         # A lost request keeps its reservation, which must not prevent a fetch from the next replica.
@@ -203,6 +205,13 @@ class Sender:
             self.has_unsaved_meter and self.count_affordable_padded_fetches(now) < 2
         )
         transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)
+        if transmission is None and self.has_unsaved_meter:
+            # Restored reservations may block the credit, which each restart renews, but no more than that.
+            byte_limit = min(byte_limit, budget_share * self._compute_budget(now, has_credit=False))
+            withheld_bytes = budget_share * self._byte_budget - byte_limit
+            transmission = self._channel.seal_request(
+                request, base, byte_limit, is_hedge, now, withheld_bytes
+            )
         if not is_hedge:
             self.is_over_budget = transmission is None
         if transmission is not None:
