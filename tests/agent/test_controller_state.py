@@ -11,9 +11,11 @@ from fleetgrad.agent import building
 from fleetgrad.agent.building import BuildingController, Readings
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import FileStore, write_private_file
+from fleetgrad.estimation.day_records import DayRecord
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.protocol.messages import DeviceFault
+from tests.agent.harness import PowerCut
 from tests.agent.test_controller_inputs import HOURS, create_controller, create_plan
 from tests.agent.test_home_controller import BASIS
 
@@ -111,6 +113,8 @@ def convert_to_release_0_6_0(directory):
     for path in directory.glob("day-*"):
         document = store.read(path.name)
         document.pop("is_heating_forecast", None)
+        if not DayRecord.from_document(document).has_plan:
+            document["is_heating"] = None
         store.write(path.name, document)
 
 
@@ -124,6 +128,41 @@ def test_second_upgrade_ignores_the_state_from_before_a_firmware_rollback(tmp_pa
     convert_to_release_0_6_0(tmp_path)
     (tmp_path / "control-state").write_bytes(earlier_state)
     assert choose_setpoints(create_controller(tmp_path, BASIS), 32, start_time + 3, 23) == expected
+
+
+def test_interrupted_call_after_a_second_upgrade_does_not_restore_the_outdated_state(tmp_path, monkeypatch):
+    def raise_power_cut(*_):
+        raise PowerCut
+
+    choose_setpoints(create_controller(tmp_path), -5, 8, 23)
+    earlier_state = (tmp_path / "control-state").read_bytes()
+    for time, override in [(46, None), (47, 23)]:
+        expected = choose_setpoints(create_controller(tmp_path), 32, time, override)
+    convert_to_release_0_6_0(tmp_path)
+    (tmp_path / "control-state").write_bytes(earlier_state)
+    with monkeypatch.context() as patch, pytest.raises(PowerCut):
+        patch.setattr(building, "fit_and_diagnose", raise_power_cut)
+        choose_setpoints(create_controller(tmp_path), 32, 48, 23)
+    assert choose_setpoints(create_controller(tmp_path), 32, 48, 23) == expected
+
+
+def log_override_of_release_0_6_0(directory, plan, setpoints):
+    """Log an override with (cooling, heating) `setpoints` at hour 0, whatever the mode of `plan` is."""
+    create_controller(directory).choose_setpoint(None, plan, 0, Readings(23, math.nan, 0), 23)
+    convert_to_release_0_6_0(directory)
+    document = FileStore(directory).read("day-0")
+    document["setpoints"][0], document["heating_setpoints"][0] = setpoints
+    FileStore(directory).write("day-0", document)
+
+
+@pytest.mark.parametrize("name", ["prices", "outdoor_temperatures"])
+@pytest.mark.parametrize("outdoor", [32, -5])
+@pytest.mark.parametrize(("override", "expected"), [(21, (26, 21)), (24, (24, 22))])
+def test_upgrade_keeps_the_override_of_a_day_without_a_plan(tmp_path, name, outdoor, override, expected):
+    plan = create_plan(outdoor)._replace(**{name: None})
+    log_override_of_release_0_6_0(tmp_path, plan, expected)
+    setpoints = create_controller(tmp_path).choose_setpoint(None, plan, 1, Readings(23, outdoor, 0), override)
+    assert setpoints[:2] == expected
 
 
 def test_restart_after_an_upgrade_keeps_an_override_that_no_day_has_logged(tmp_path):

@@ -100,8 +100,11 @@ class DayLog:
         """Return None if the file is absent or damaged, or if an earlier release has logged a call since."""
 
         def decode_state(document: Document) -> ControlState | None:
-            is_current = self._legacy_checksum in (None, document.get("legacy_checksum"))
-            return ControlState.from_document(document) if is_current else None
+            if self._legacy_checksum in (None, document.get("legacy_checksum")):
+                return ControlState.from_document(document)
+            # Delete the file: once the latest day is saved again, nothing shows that it is outdated.
+            self._write_document("control-state", {})
+            return None
 
         return self._read_document("control-state", decode_state)
 
@@ -135,7 +138,10 @@ class DayLog:
 
     def _decode_day(self, document: Document) -> DayRecord:
         record = DayRecord.from_document(document)
+        has_unknown_mode = record.is_heating is None and not record.has_plan
         record.select_mode(self._nameplate, record.is_heating)
+        if has_unknown_mode and "is_policy" in document:  # release 0.6.0 ignored the forecast of such a day
+            record.is_heating = None
         if "is_heating_forecast" not in document:
             self._legacy_checksums[record.sequence] = zlib.crc32(json.dumps(document).encode())
         return record

@@ -81,7 +81,10 @@ def _infer_override(hours: Sequence[tuple[DayRecord, int]], temperature: float) 
     for day, hour in reversed(hours):
         if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
             break
-        modes.append(bool(day.is_heating))
+        if day.is_heating is None:  # the day has no plan, so either mode may have applied
+            modes += [not day.is_heating_forecast, bool(day.is_heating_forecast)]
+        else:
+            modes.append(day.is_heating)
     if not modes or (np.abs(last_setpoints) == DISABLED_SETPOINT).all():
         return None
     is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), modes[-1])
