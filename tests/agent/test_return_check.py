@@ -101,28 +101,20 @@ def test_first_trial_with_partial_episodes_is_repeated(name, first_index):
     assert decisions[:54] == ([1] * 3 + [0, 1] * 4) * 2 + [0] * 32
 
 
-@pytest.mark.parametrize(
-    ("policy_return", "is_partial", "expected"),
-    [
-        (-20, True, [1] * 43),
-        (-50, True, [1] * 3 + [0, 1] * 4 + [0] * 32),
-        (-20, False, [1] * 6 + [0, 1] * 4 + [1] * 29),
-    ],
-    ids=["unchanged", "harmful", "repaired_sensor"],
-)
-def test_partial_episodes_repeat_a_won_trial_only_twice(policy_return, is_partial, expected):
-    check = ReturnCheck()
+def assert_ended_cost_rise_hides_no_harm(missing_step_count):
+    """Costs rise by half in episodes 60 to 99, and the policy is harmful from episode 140."""
+    rng, check, decisions = np.random.default_rng(0), ReturnCheck(), []
+    for index in range(260):
+        decisions.append(check.allows_policy)
+        acting_step_count = (24 - missing_step_count) * check.allows_policy
+        cost = (0.3 if index < 140 else 0.45) * acting_step_count + 0.4 * (24 - acting_step_count)
+        episode_return = rng.normal(-cost * (1.5 if 60 <= index < 100 else 1), 0.25)
+        check.record_episode(episode_return, is_partial=0 < acting_step_count < 24)
+    assert sum(decisions[140:]) <= 25
 
-    def record_returns(returns, is_partial):
-        decisions = []
-        for alternatives in returns:
-            decisions.append(int(check.allows_policy))
-            check.record_episode(alternatives[decisions[-1]], is_partial and check.allows_policy)
-        return decisions
 
-    record_returns(create_returns(-10, -7, 40), True)
-    assert record_returns(create_returns(-30, -20, 133), True) == ([1] * 3 + [0, 1] * 4) * 3 + [1] * 100
-    assert record_returns(create_returns(-30, policy_return, 43), is_partial) == expected
+def test_ended_cost_rise_hides_no_harm_in_partial_episodes():
+    assert_ended_cost_rise_hides_no_harm(missing_step_count=3)
 
 
 @pytest.mark.parametrize("has_lucky_pair", [False, True])

@@ -5,13 +5,16 @@ import datetime
 import numpy as np
 import pytest
 
+from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
+from tests.agent.test_controller_state import choose_setpoints, log_override_of_release_0_6_0
 from tests.agent.test_return_check import (
     EPISODE_COUNTS,
     OUTLIERS,
     assert_earlier_season_hides_no_harm,
+    assert_ended_cost_rise_hides_no_harm,
     assert_outlier_causes_no_refusal,
     assert_outlier_hides_no_decline,
     assert_outlier_hides_no_harm,
@@ -130,3 +133,39 @@ def test_four_large_returns_of_the_fallback_do_not_hide_harm_40_episodes_later(i
 )
 def test_harmful_policy_is_refused_with_missing_rewards_in_few_steps(reward_indexes, missing_fraction):
     assert measure_sparse_policy_share(reward_indexes, missing_fraction) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="actor-2: partial episodes keep the reference")
+@pytest.mark.parametrize(
+    ("policy_return", "is_partial", "expected"),
+    [
+        (-20, True, [1] * 43),
+        (-50, True, [1] * 3 + [0, 1] * 4 + [0] * 32),
+        (-20, False, [1] * 6 + [0, 1] * 4 + [1] * 29),
+    ],
+    ids=["unchanged", "harmful", "repaired_sensor"],
+)
+def test_partial_episodes_repeat_a_won_trial_only_twice(policy_return, is_partial, expected):
+    check = ReturnCheck()
+
+    def record_returns(returns, is_partial):
+        decisions = []
+        for alternatives in returns:
+            decisions.append(int(check.allows_policy))
+            check.record_episode(alternatives[decisions[-1]], is_partial and check.allows_policy)
+        return decisions
+
+    record_returns(create_returns(-10, -7, 40), True)
+    assert record_returns(create_returns(-30, -20, 133), True) == ([1] * 3 + [0, 1] * 4) * 3 + [1] * 100
+    assert record_returns(create_returns(-30, policy_return, 43), is_partial) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exchange-4: a rise inflates the variance")
+def test_ended_cost_rise_hides_no_harm_in_complete_episodes():
+    assert_ended_cost_rise_hides_no_harm(missing_step_count=0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="followup-2: the log has only the later mode")
+def test_upgrade_keeps_an_override_from_before_the_plan_was_completed(tmp_path):
+    log_override_of_release_0_6_0(tmp_path, create_plan(32), (26, 21))
+    assert choose_setpoints(create_controller(tmp_path), 32, 1, 21) == (26, 21)

@@ -11,7 +11,6 @@ _DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
 """Of Page's cumulative sum, in standard deviations of the returns. A trial needs three bad episodes."""
 _TRIAL_EPISODE_COUNT, _REFUSAL_EPISODE_COUNT = 8, 32
 _PAIR_COUNT = _TRIAL_EPISODE_COUNT // 2
-_MAX_PARTIAL_TRIAL_COUNT, _RECOVERY_EPISODE_COUNT = 3, 6
 _MAX_RETURN = 1e150
 """A larger magnitude could overflow the variance."""
 
@@ -34,10 +33,6 @@ class ReturnCheck:
         self._fallback_return = self._fallback_sum = 0.0
         self._keeps_reference = False
         """True if a return is missing or an episode partial. A lasting drop then repeats the trial."""
-        self._measured_pair_count = self._partial_trial_count = 0
-        """This trial's complete pairs whose fallback is not partial, and the consecutive trials with four."""
-        self._recovery_count = 0
-        """The consecutive episodes without `is_partial` until a trial verifies a lowered reference, or 0."""
         self._delay_count = 0
         """The episodes until a trial may start. Firmware may never measure the fallback's returns."""
         self._min_mean = -math.inf
@@ -57,7 +52,7 @@ class ReturnCheck:
         """Call it after each episode in which the policy acted whenever `allows_policy` was true.
 
         An episode with `is_partial` lacks some actions or rewards. It can start a refusal, but it cannot
-        end one. Such episodes lower the reference only after `_MAX_PARTIAL_TRIAL_COUNT` won trials.
+        end one, or make the policy's returns the reference.
         """
         episode_return = _convert_return(episode_return)
         if self._remaining_count:
@@ -69,7 +64,6 @@ class ReturnCheck:
             elif math.isfinite(advantage := episode_return - self._fallback_return):
                 self._policy_advantage += advantage + self._pair_margin
                 self._fallback_sum += self._fallback_return
-                self._measured_pair_count += not self._is_fallback_partial
             else:
                 self._keeps_reference = True
                 if math.isfinite(episode_return) and not self._is_fallback_partial:
@@ -82,11 +76,8 @@ class ReturnCheck:
                 if self._is_refused:
                     self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
                 if self._remaining_count or not self._keeps_reference:
-                    self._episode_count = self._delay_count = self._recovery_count = 0
+                    self._episode_count = self._delay_count = 0
                     self._min_mean = -math.inf if self._is_refused else self._fallback_sum / _PAIR_COUNT
-                elif self._measured_pair_count == _PAIR_COUNT:
-                    self._record_partial_trial()
-                self._measured_pair_count = 0
                 self._policy_advantage = self._fallback_sum = self._pair_margin = 0.0
                 self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
             return
@@ -95,10 +86,6 @@ class ReturnCheck:
             self._cumulative_drop = max(self._cumulative_drop + min(drop, _MAX_DROP) - _DRIFT_ALLOWANCE, 0.0)
         if self._cumulative_drop == 0:
             self.record_reference(episode_return)
-        if self._recovery_count:
-            self._recovery_count = _RECOVERY_EPISODE_COUNT if is_partial else self._recovery_count - 1
-            if not self._recovery_count:
-                self._cumulative_drop = math.inf  # starts a trial
         self._delay_count = max(self._delay_count - 1, 0)
         self._decline_delay_count = max(self._decline_delay_count - 1, 0)
         has_declined = self._episode_count == _AVERAGED_EPISODE_COUNT and self._mean < self._min_mean
@@ -111,20 +98,10 @@ class ReturnCheck:
             # Each season starts such trials, so the fallback must win by one standard deviation per pair.
             self._pair_margin = math.sqrt(self._variance)
 
-    def _record_partial_trial(self) -> None:
-        """Lower the reference once the policy's partial episodes have won enough consecutive trials."""
-        self._partial_trial_count += 1
-        if self._partial_trial_count >= _MAX_PARTIAL_TRIAL_COUNT:
-            fallback_mean = self._fallback_sum / _PAIR_COUNT
-            policy_mean = fallback_mean + self._policy_advantage / _PAIR_COUNT - self._pair_margin
-            self._mean, self._min_mean = min(self._mean, policy_mean), min(self._min_mean, fallback_mean)
-            self._recovery_count = _RECOVERY_EPISODE_COUNT
-
     def record_reference(self, episode_return: float) -> None:
         """Call it after each episode in which the device had no policy or no permission to act."""
         if math.isfinite(episode_return := _convert_return(episode_return)):
             self._episode_count = min(self._episode_count + 1, _AVERAGED_EPISODE_COUNT)
-            self._partial_trial_count = 0
             weight, error = 1 / self._episode_count, episode_return - self._mean
             self._mean += weight * error
             self._variance = (1 - weight) * (self._variance + weight * error * error)
