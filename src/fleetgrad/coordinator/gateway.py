@@ -255,7 +255,7 @@ class Gateway:
         if exchange.request.fetch is not None:
             session.record_fetch(exchange.request, may_act, now, self._applied_index)
         if session.is_revoked:
-            session.record_revocation(now, self._applied_index)
+            session.record_revocation(exchange.request.counter, now, self._applied_index)
 
     def _find_newer_settings(self, request: Request) -> DeviceSettings | None:
         settings = self._committed.state.device_settings

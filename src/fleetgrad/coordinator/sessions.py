@@ -7,6 +7,7 @@ import sys
 from collections import OrderedDict
 from collections.abc import Iterable
 from itertools import chain
+from typing import NamedTuple
 
 import msgspec
 
@@ -24,6 +25,17 @@ _REPORT_WITHOUT_STATUS = DeviceReport(DeviceActivity.UNKNOWN, (0, 4, 0))
 _REPORT_WITH_STATUS = DeviceReport(DeviceActivity.UNKNOWN, (0, 5, 0))
 
 
+class EarlierReport(NamedTuple):
+    """The attributes of a `Session` before it answered a request with a lower counter."""
+
+    report: DeviceReport
+    fault: DeviceFault
+    is_permitted: bool
+    report_time: float
+    report_index: int
+    report_counter: int
+
+
 class Session:
     __slots__ = (
         "_counter_bitmap",
@@ -31,6 +43,7 @@ class Session:
         "_tokens",
         "agent_id",
         "agent_index",
+        "earlier_reports",
         "fault",
         "highest_counter",
         "is_permitted",
@@ -40,6 +53,7 @@ class Session:
         "next_refusal_time",
         "public_key",
         "report",
+        "report_counter",
         "report_index",
         "report_time",
         "virtual_time",
@@ -60,6 +74,9 @@ class Session:
         """The head of the log from which that fetch was answered."""
         self.is_permitted = False
         """The `may_act` of the last reply to a fetch."""
+        self.report_counter = 0
+        self.earlier_reports: tuple[EarlierReport, ...] = ()
+        """Those with a counter above `report_counter`, oldest first. `REPLAY_WINDOW_SIZE` bounds them."""
         self.highest_counter = 0
         self.next_refusal_time = float("-inf")
         """Replayed and rate-limited requests are dropped in silence until then."""
@@ -69,16 +86,26 @@ class Session:
         self._tokens = BURST_TOKENS
         self._refill_time = float("-inf")
 
+    def _set_report_counter(self, counter: int) -> None:
+        """Call it before replacing the report, which is retained if `counter` is lower than its own."""
+        if counter < self.report_counter:
+            self.earlier_reports += (EarlierReport(*(getattr(self, name) for name in EarlierReport._fields)),)
+        elif self.earlier_reports:
+            self.earlier_reports = tuple(x for x in self.earlier_reports if x.report_counter > counter)
+        self.report_counter = counter
+
     def record_fetch(self, request: Request, may_act: bool, now: float, head_index: int) -> None:
         """Firmware that sends no report is recognized by the sections that it does send."""
         if request.report and request.report.activity is None:
             return
+        self._set_report_counter(request.counter)
         self.is_permitted, self.report_index = may_act, head_index
         implied_report = _REPORT_WITHOUT_STATUS if request.settings_digest is None else _REPORT_WITH_STATUS
         self.report, self.fault, self.report_time = request.report or implied_report, request.fault, now
 
-    def record_revocation(self, now: float, head_index: int) -> None:
+    def record_revocation(self, counter: int, now: float, head_index: int) -> None:
         """The device is told of its revocation, and sends no further report. Release 0.0.0 is unknown."""
+        self._set_report_counter(counter)
         release = self.report.release if self.report_time > float("-inf") else (0, 0, 0)
         self.report, self.report_time = DeviceReport(DeviceActivity.OFF, release), now
         self.is_permitted, self.report_index = False, head_index

@@ -30,6 +30,8 @@ from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.files import get_staging_path
 from fleetgrad.server.gateway.peer_api import (
     INDEXED_REPORT_RECORD,
+    MAX_REQUEST_DELAY_SECONDS,
+    ORDER_FIELDS,
     PERMISSION_FLAG,
     REPORT_RECORD,
     REPORTS_PATH,
@@ -37,6 +39,7 @@ from fleetgrad.server.gateway.peer_api import (
     Records,
     ReportBatch,
     convert_records,
+    select_records,
 )
 
 COLLECTION_TIMEOUT_SECONDS = 1.0
@@ -46,9 +49,10 @@ _COLLECTION_INTERVAL_SECONDS = 30.0
 _MAX_CLOCK_STEP_SECONDS = 1.0
 _RELEASED_ROW = np.dtype([("unix_time", "<f8"), ("release", "<u4"), ("activity", "u1"), ("fault", "u1")])
 """The file of release 0.6.0 is an array of these, without `_FILE_MARKER`."""
-_ROW = np.dtype([*_RELEASED_ROW.descr, ("log_index", "<i8")])
-_REPORTED_FIELDS = ("release", "activity", "fault", "log_index")
-_FILE_MARKER = b"reports2"
+_ROW = np.dtype([*_RELEASED_ROW.descr, *ORDER_FIELDS])
+_AGENT_ROW = np.dtype([*_ROW.descr, ("agent_index", "<u4")])
+_REPORTED_FIELDS = ("release", "activity", "fault", *(name for name, _ in ORDER_FIELDS))
+_FILE_MARKER = b"reports3"
 _FIRST_ROLLOUT_RELEASE, _FIRST_LEASE_RELEASE = 0x000500, 0x000600
 
 logger = logging.getLogger(__name__)
@@ -71,6 +75,7 @@ class _SavedReports(msgspec.Struct, frozen=True):
     clock_samples: list[ClockSample] = []
     unix_time: float = 0.0
     """By the latest clock, so that the correction of a slow one does not count as downtime."""
+    earlier_rows: bytes = b""
 
 
 def _extend_array(rows: Records, row_count: int) -> Records:
@@ -78,9 +83,28 @@ def _extend_array(rows: Records, row_count: int) -> Records:
     return np.append(rows, np.zeros(missing_count, rows.dtype)) if missing_count > 0 else rows
 
 
+def _create_records(rows: Records, agent_indexes: IntArray, unix_time: float) -> Records:
+    records = np.zeros(len(rows), INDEXED_REPORT_RECORD)
+    records["agent_index"], records["age_seconds"] = agent_indexes, unix_time - rows["unix_time"]
+    for name in _REPORTED_FIELDS:
+        records[name] = rows[name]
+    return records[rows["unix_time"] > 0]
+
+
+def _create_rows(records: Records, unix_time: float, dtype: np.dtype[np.void]) -> Records:
+    rows = np.zeros(len(records), dtype)
+    for name in dtype.names or ():
+        rows[name] = unix_time - records["age_seconds"] if name == "unix_time" else records[name]
+    return rows
+
+
 def _precedes_entry(rows: Records, index: int | IntArray, unix_time: float | FloatArray) -> BoolArray:
-    """Clocks differ, so times are compared only for a row without a `log_index`, such as an absent one."""
-    return np.where(rows["log_index"], rows["log_index"] < index, rows["unix_time"] < unix_time)
+    """Clocks differ, so times are compared only for a row without a `log_index`, such as an absent one.
+
+    It has no counter either, so its request may have been delayed. `unix_time` is 0 if there is no entry.
+    """
+    max_reply_time = np.where(unix_time, unix_time + MAX_REQUEST_DELAY_SECONDS, 0.0)
+    return np.where(rows["log_index"], rows["log_index"] < index, rows["unix_time"] < max_reply_time)
 
 
 class DeviceReports:
@@ -101,6 +125,8 @@ class DeviceReports:
         self._cluster_id = cluster_id
         self._path = path
         self._save_lock = threading.Lock()
+        self._rows_lock = threading.Lock()
+        """Other threads must read `_rows` and `_earlier_rows` from the same update."""
         self._fetch_batch = fetch_batch
         self._collection_times = dict.fromkeys([*worker_urls, *peer_urls], -math.inf)
         self._clock_offset = time.time() - time.monotonic()
@@ -110,8 +136,11 @@ class DeviceReports:
         self._silent_urls = set(worker_urls)
         """The workers that may have reports which the last collection did not return."""
         self._coverage = ReportCoverage()
-        self._rows: Records = np.array([(time.time(), 0, 0, 0, 0)], _ROW)
+        self._rows: Records = np.zeros(1, _ROW)
         """By agent index. Row 0 has the time at which the collection began."""
+        self._rows["unix_time"] = time.time()
+        self._earlier_rows: Records = np.empty(0, _AGENT_ROW)
+        """The reports besides those in `_rows` that may describe a device. See `select_records`."""
         with contextlib.suppress(OSError, zlib.error):
             self._load_rows(path.read_bytes())
 
@@ -119,6 +148,7 @@ class DeviceReports:
         if data.startswith(_FILE_MARKER):
             saved = msgspec.msgpack.decode(zlib.decompress(data[len(_FILE_MARKER) :]), type=_SavedReports)
             self._coverage, self._rows = saved.coverage, np.frombuffer(saved.rows, _ROW).copy()
+            self._earlier_rows = np.frombuffer(saved.earlier_rows, _AGENT_ROW)
             downtime_seconds = max(time.time() - saved.unix_time, 0.0)
             samples = [
                 ClockSample(sample.unix_time + downtime_seconds, sample.remaining_seconds)
@@ -143,10 +173,24 @@ class DeviceReports:
         indexes, known_indexes = records["log_index"], known_rows["log_index"]
         is_ordered = (indexes > 0) & (known_indexes > 0) & (indexes != known_indexes)
         records["release"] = np.where(records["release"], records["release"], known_rows["release"])
+        agent_indexes = np.union1d(records["agent_index"], self._earlier_rows["agent_index"])
+        candidates = np.concatenate([self._list_records(agent_indexes, unix_time), records])
         records = records[np.where(is_ordered, indexes > known_indexes, is_younger)]
-        self._rows["unix_time"][records["agent_index"]] = unix_time - records["age_seconds"]
-        for name in _REPORTED_FIELDS:
-            self._rows[name][records["agent_index"]] = records[name]
+        with self._rows_lock:
+            self._rows[records["agent_index"]] = _create_rows(records, unix_time, _ROW)
+            self._update_earlier_rows(candidates, agent_indexes, unix_time)
+
+    def _list_records(self, agent_indexes: IntArray, unix_time: float) -> Records:
+        """Return all `_earlier_rows`, followed by the `_rows` at `agent_indexes`."""
+        earlier = _create_records(self._earlier_rows, self._earlier_rows["agent_index"], unix_time)
+        return np.concatenate([earlier, _create_records(self._rows[agent_indexes], agent_indexes, unix_time)])
+
+    def _update_earlier_rows(self, candidates: Records, agent_indexes: IntArray, unix_time: float) -> None:
+        candidates = candidates[np.lexsort((-candidates["age_seconds"], candidates["log_index"]))]
+        last_records = _create_records(self._rows[agent_indexes], agent_indexes, unix_time)
+        records = np.concatenate([candidates, last_records])
+        indexes = select_records(records, np.arange(len(records)))
+        self._earlier_rows = _create_rows(records[indexes[indexes < len(candidates)]], unix_time, _AGENT_ROW)
 
     async def _collect_from_worker(self, url: str) -> None:
         """A worker that does not answer is asked for the same period again."""
@@ -188,14 +232,10 @@ class DeviceReports:
     def encode_records(self, max_age_seconds: float, peer_unix_time: float = 0.0) -> ReportBatch:
         """Ages are by the later of both clocks, since one that was set back makes old reports appear new."""
         unix_time = time.time()
-        ages = unix_time - self._rows["unix_time"]
-        is_selected = (self._rows["unix_time"] > 0) & (ages >= 0) & (ages < max_age_seconds)
-        indexes = 1 + np.flatnonzero(is_selected[1:])
-        records = np.zeros(len(indexes), INDEXED_REPORT_RECORD)
-        records["agent_index"] = indexes
-        records["age_seconds"] = ages[indexes] + max(peer_unix_time - unix_time, 0.0)
-        for name in _REPORTED_FIELDS:
-            records[name] = self._rows[name][indexes]
+        indexes = 1 + np.flatnonzero(unix_time - self._rows["unix_time"][1:] < max_age_seconds)
+        records = self._list_records(indexes, unix_time)
+        records = records[(records["age_seconds"] >= 0) & np.isin(records["agent_index"], indexes)]
+        records["age_seconds"] += max(peer_unix_time - unix_time, 0.0)
         samples = self._clock_history.list_samples()
         return ReportBatch(self._cluster_id, records.tobytes(), unix_time=unix_time, clock_samples=samples)
 
@@ -214,7 +254,8 @@ class DeviceReports:
     def _encode_rows(self) -> bytes:
         peer_times = (time.monotonic() + offset for offset in self._peer_clock_offsets.values())
         samples, unix_time = self._clock_history.list_samples(), max([time.time(), *peer_times])
-        return msgspec.msgpack.encode(_SavedReports(self._coverage, self._rows.tobytes(), samples, unix_time))
+        rows, earlier_rows = self._rows.tobytes(), self._earlier_rows.tobytes()
+        return msgspec.msgpack.encode(_SavedReports(self._coverage, rows, samples, unix_time, earlier_rows))
 
     def _write_file(self, data: bytes) -> None:
         """Without a sync, which would delay etcd's. zlib's checksum reveals a file that a crash damaged."""
@@ -245,8 +286,27 @@ class DeviceReports:
 
         A device also counts as permitted if it may have got a permission whose report is missing.
         """
+        with self._rows_lock:
+            rows = _extend_array(self._rows, int(agent_indexes.max(initial=0)) + 1)[agent_indexes]
+            earlier_rows = self._earlier_rows.copy()
+        is_online, *flags = self._classify_rows(rows, agent_indexes, time_scale, bounds)
+        earlier_indexes = earlier_rows["agent_index"]
+        _, *earlier_flags = self._classify_rows(earlier_rows, earlier_indexes, time_scale, bounds)
+        lacks_rollback, is_permitted = (
+            flag | np.isin(agent_indexes, earlier_indexes[earlier_flag])
+            for flag, earlier_flag in zip(flags, earlier_flags, strict=True)
+        )
+        rows["activity"][lacks_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
+            DeviceActivity.OLDER_VERSION
+        )
+        return rows, is_online, lacks_rollback, is_permitted
+
+    def _classify_rows(
+        self, rows: Records, agent_indexes: IntArray, time_scale: float, bounds: LeaseBounds
+    ) -> tuple[BoolArray, BoolArray, BoolArray]:
+        """Return (is_online, lacks_rollback, is_permitted), and set the current `activity` in `rows`."""
         row_count, unix_time = int(agent_indexes.max(initial=0)) + 1, time.time()
-        rows, spans = (_extend_array(array, row_count)[agent_indexes] for array in (self._rows, bounds.spans))
+        spans = _extend_array(bounds.spans, row_count)[agent_indexes]
         ages, has_report = unix_time - rows["unix_time"], rows["unix_time"] > 0
         min_lease_time = self.get_earliest_time() - LEASE_SECONDS
         has_lease = rows["release"] >= _FIRST_LEASE_RELEASE
@@ -258,16 +318,13 @@ class DeviceReports:
         lacks_rollback = _precedes_entry(rows, bounds.rollback_index, bounds.rollback_time) & np.where(
             is_in_gap & (is_expired | ~has_report), spans["first_index"] < bounds.rollback_index, has_report
         )
-        rows["activity"][lacks_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
-            DeviceActivity.OLDER_VERSION
-        )
         # A restore loses the reports, and with them the releases. Firmware before 0.6.0 has no lease.
         may_lack_lease = (agent_indexes <= bounds.restored_count) & ~np.isin(
             agent_indexes, bounds.revoked_indexes
         )
         is_unreported = ~has_report & (may_lack_lease | (min_lease_time < bounds.restore_time))
         is_online = ages * time_scale < _ONLINE_SECONDS
-        return rows, is_online, lacks_rollback | is_unreported, is_permitted | is_in_gap | is_unreported
+        return is_online, lacks_rollback | is_unreported, is_permitted | is_in_gap | is_unreported
 
     def add_reports(
         self, devices: list[DeviceRecord], time_scale: float, bounds: LeaseBounds
