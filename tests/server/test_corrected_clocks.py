@@ -4,11 +4,13 @@ import asyncio
 import math
 from urllib.parse import parse_qsl, urlsplit
 
+import numpy as np
 import pytest
 
-from fleetgrad.protocol.messages import LEASE_SECONDS
+from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity
 from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
 from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
+from fleetgrad.server.gateway.peer_api import REPORT_RECORD
 from tests.server.test_missing_reports import Replica, assert_lease_ends_after
 from tests.server.test_monitoring_counts import commit_rollback
 
@@ -135,3 +137,13 @@ def test_entry_that_is_dated_far_ahead_prolongs_no_gap(tmp_path, monkeypatch, is
     if is_corrected:
         replica.peer_offset_seconds = 0
     assert_lease_ends_after(replica, LEASE_SECONDS, 3)
+
+
+def test_backward_clock_step_does_not_order_a_gap_before_a_report_of_release_0_6_0(tmp_path, monkeypatch):
+    replica = ReplicaWithPeer(tmp_path, monkeypatch)
+    records = np.array([(1, 3600, 0x600, DeviceActivity.OFF, 0)], REPORT_RECORD)
+    replica.reports.add_records(records.tobytes(), replica.coordinator.now)
+    replica.stop_rollout_after_crash(0)
+    for offset_hours in (-2, 0):
+        replica.offset_seconds = 3600 * offset_hours
+        assert replica.count_devices() == (3, 3)

@@ -89,7 +89,10 @@ def _replay_permissions(archive: Archive, changes: Sequence[_Change], spans: dic
                 fractions = np.array([find_share(rollout, dict(labels)).fraction for labels in label_sets])
                 may_act &= list_thresholds(rollout.key) < fractions[label_indexes] * 2.0**64
             result["first_index"][may_act & (result["end_index"] == 0)] = span.first_index
-            result["end_index"][may_act], result["end_time"][may_act] = span.end_index, span.end_time
+            # A slow clock may have lowered `span.end_time`, so reports are compared with the entry's time.
+            is_open = math.isinf(span.end_time)
+            end_time = math.inf if is_open else archive.entries.read_entry(span.end_index).unix_time
+            result["end_index"][may_act], result["end_time"][may_act] = span.end_index, end_time
     return result
 
 
