@@ -21,7 +21,8 @@ Three storage-only replicas, with a hang of up to 30 s, and the time to five com
 **Rejected.** A first version saved the defect and withdrew it once the quorum was lost. By reading, a peer could meanwhile reinstate an old disk because of that defect. More than a majority would then run,
 and could elect a leader without the highest log. Keeping the old directory until the new identity has caught up was not tried: progress is recorded by replica, not by identity, so that directory would count as old.
 
-**Cost and limit.** A database that crashes etcd only after its verification is replaced after five crashes instead of two. A rejoin that has discarded the directory still needs the others' quorum, like any replica with an empty disk.
+**Cost and limit.** A database that crashes etcd only after its verification is replaced after five crashes instead of two. A rejoin that has discarded the directory still needs the others' quorum, like any replica with an empty disk
+([reset-2](reset-2-disk-hang-during-a-rejoin.md)). Crashes at intervals of 75 to 300 s no longer led to a rejoin ([reset-3](reset-3-periodic-crashes-cause-no-rejoin.md)).
 
 **Test.** `test_crashed_member_restarts_while_the_disk_of_a_peer_hangs` in `tests/cluster/test_supervisor_decisions.py`, and `test_member_that_recovers_between_two_crashes_keeps_its_vote` in `tests/cluster/test_hung_disk.py`.
 Both fail without the fix. The latter file also tests the rejoin after five crashes, and a restart after an interrupted rejoin.

@@ -30,4 +30,8 @@ Some of these trials preceded two corrections: the first version also reset a st
 **Cost and limit.** Each message waits for the supervisor's next poll, so the link still carries three to seven times the backlog. Without resets, the copies are queued only once, so by calculation
 a backlog of over about 40 MB at 500 KB/s can now take longer. Copies that arrive only in the leader's own requests, or on a faster link, are not discarded: that is the open part of quorum-6. The resets need `pidfd_getfd`.
 
+A model tester then measured that cost at less than half the calculated size: 18 MB in entries of 1 MB at 400 KB/s took 148 and 149 s with 19 resets each, against 121 and 110 s before the fix.
+With or without the resets, the replica had not served after 400 s with 2 MB at 40 KB/s, or with 3 MB at 100 KB/s and writes of 10 KB/s. The manual's "about four times as long" was wrong for those cases, and was corrected.
+With continuing writes, the resets also exposed [reset-1](reset-1-writes-extend-the-backlog.md).
+
 **Test.** `tests/cluster/test_duplicate_messages.py`. Its live test, `test_replica_with_an_empty_disk_rejoins_over_a_slow_link`, timed out after 200 s without the fix.

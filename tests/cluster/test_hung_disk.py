@@ -95,8 +95,7 @@ def test_etcd_that_answers_but_stores_no_entry_is_restarted(cluster):
 @pytest.mark.cluster
 @pytest.mark.fault
 def test_etcd_that_crashes_again_just_after_the_disk_of_a_peer_hangs_is_restarted(cluster):
-    cluster.signal_process(B, "etcd", signal.SIGABRT)
-    cluster.wait_for_report(B, lambda r: r.processes["etcd"].start_count == 2 and r.is_verified_voter)
+    prepare_repeated_failure(cluster, B)
     move_leadership(cluster, A)
     member_id = cluster.get_member_id(B)
     with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
@@ -105,6 +104,9 @@ def test_etcd_that_crashes_again_just_after_the_disk_of_a_peer_hangs_is_restarte
         cluster.commit_entries(5, [B], timeout_seconds=40)
     cluster.assert_recovered()
     assert cluster.get_member_id(B) == member_id
+    log_text = get_log_path(cluster.config_paths[B]).read_text()
+    assert "exits repeatedly" in log_text
+    assert "state=waiting no quorum" not in log_text, "a rejoin began without a committed write"
 
 
 def crash_etcd(cluster, name):
@@ -112,6 +114,13 @@ def crash_etcd(cluster, name):
     start_count = cluster.wait_for_report(name, lambda r: r.is_verified_voter).processes["etcd"].start_count
     cluster.signal_process(name, "etcd", signal.SIGABRT)
     cluster.wait_for_report(name, lambda report: report.processes["etcd"].start_count > start_count)
+
+
+def prepare_repeated_failure(cluster, name):
+    """Leave a verified member whose next crash makes `Watchdog.fails_repeatedly` true."""
+    for _ in range(watchdog._MAX_FAILURE_COUNT - 1):
+        crash_etcd(cluster, name)
+    cluster.wait_for_report(name, lambda report: report.is_verified_voter)
 
 
 @pytest.mark.cluster

@@ -9,8 +9,10 @@ import psutil
 import pytest
 
 from fleetgrad.server.supervisor import etcd_member, watchdog
+from fleetgrad.server.supervisor.markers import Marker
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import MemberStatus, ResponseHeader
+from fleetgrad.storage.etcd_wal import LogPosition
 from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.private_network import run_in_private_network
 from tests.cluster.test_hung_disk import move_leadership
@@ -103,7 +105,9 @@ def test_follower_is_not_restarted_while_a_large_entry_arrives(
     now = 0
     monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
     member = Mock(
-        report=ReplicaReport(A, None, SimpleNamespace(commit_index=7), etcd_role=EtcdRole.DISCONNECTED),
+        report=ReplicaReport(
+            A, Marker(disk_id=A), LogPosition(2, 7, (2, 7)), etcd_role=EtcdRole.DISCONNECTED
+        ),
         _catch_up_index=0,
         _count_peer_bytes=lambda: {1: bytes_per_second * now},
         _watchdog=watchdog.Watchdog(),

@@ -93,6 +93,73 @@ def test_crashed_member_restarts_while_the_disk_of_a_peer_hangs(
     assert replica.member.report.position == POSITION
 
 
+def test_member_that_fails_repeatedly_resumes_in_the_step_whose_confirming_write_fails(monkeypatch, tmp_path):
+    """C's disk has just hung, so it still reports its role."""
+    replica = MockReplica(monkeypatch, tmp_path)
+    replica.process.is_running = False
+    for _ in range(2):
+        replica.member._watchdog.record_failure()
+    assert replica.member._watchdog.fails_repeatedly
+    replica.etcd.confirm_revision.side_effect = EtcdError("timeout")
+    replica.peers = [create_peer_report(B, EtcdRole.LEADER, 11), create_peer_report(C, EtcdRole.FOLLOWER, 10)]
+    replica.run_steps(1)
+    replica.process.start.assert_called_once()
+    etcd_member.replace_unresolvable_urls.assert_not_called()
+    assert replica.member.report.position == POSITION
+
+
+@pytest.mark.parametrize(
+    ("intervals_seconds", "expects_rejoin"),
+    [
+        pytest.param([80] * 4, False, id="four crashes"),
+        pytest.param([80] * 5, True, id="five crashes at intervals of 80 s"),
+        pytest.param([299] * 5, True, id="five crashes at intervals of 299 s"),
+        pytest.param([1, 1, 1, 1, 301, 1], False, id="an interval of 301 s resets the count"),
+    ],
+)
+def test_member_that_crashes_periodically_fails_repeatedly(
+    monkeypatch, tmp_path, intervals_seconds, expects_rejoin
+):
+    replica = MockReplica(monkeypatch, tmp_path)
+    for interval_seconds in intervals_seconds:
+        replica.member._watchdog.record_recovery()
+        replica.elapsed_seconds += interval_seconds
+        replica.member._watchdog.record_failure()
+    assert replica.member._watchdog.fails_repeatedly == expects_rejoin
+
+
+@pytest.mark.parametrize(
+    ("get_index", "expected_stop_seconds"),
+    [
+        pytest.param(lambda t: 10 + t // 40 * 40, None, id="the log advances behind the leader's"),
+        pytest.param(lambda t: 10 + min(t, 50), 351, id="the log stops advancing"),
+        pytest.param(lambda t: min(10 + 2 * t, 100 + t), 105, id="it catches up, but does not serve"),
+        pytest.param(lambda t: 100 + t - t % 2, 18, id="it lags at every other poll"),
+    ],
+)
+def test_stall_timeout_follows_a_backlog_that_writes_extend(
+    monkeypatch, tmp_path, get_index, expected_stop_seconds
+):
+    replica = MockReplica(monkeypatch, tmp_path)
+    replica.etcd.get_status.side_effect = EtcdError("timeout")
+    monkeypatch.setattr(
+        etcd_member, "count_received_bytes", lambda *_: {1: 100_000 * replica.elapsed_seconds}
+    )
+    stop_seconds = None
+    for seconds in range(1, 700):
+        index = get_index(seconds)
+        replica.member._wal.read_position = Mock(return_value=LogPosition(2, index, (2, index)))
+        replica.peers = [
+            create_peer_report(B, EtcdRole.LEADER, 100 + seconds),
+            create_peer_report(C, EtcdRole.FOLLOWER, 100 + seconds),
+        ]
+        replica.run_steps(1)
+        if replica.process.stop.called:
+            stop_seconds = seconds
+            break
+    assert stop_seconds == expected_stop_seconds
+
+
 @pytest.mark.parametrize(
     ("partition_seconds", "bytes_per_second", "expects_restart"),
     [

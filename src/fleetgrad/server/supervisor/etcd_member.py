@@ -452,12 +452,16 @@ class EtcdMember:
             self._mark_stopped()
 
     async def _stop_if_stalled(self, status: MemberStatus | None, peers: Sequence[ReplicaReport]) -> None:
+        backlog_index = self._watchdog.update_backlog_index(
+            get_last_index(self.report), get_leader_index(self.report, peers)
+        )
+        catch_up_index = max(self._catch_up_index, backlog_index)
         has_backlog = self.report.etcd_role is not _get_role(status) or (  # `LogWatchdog` changed the role
-            get_commit_index(self.report) < self._catch_up_index
+            get_commit_index(self.report) < catch_up_index
         )
         is_receiving = self._transfer_meter.detect_transfer(self._count_peer_bytes()) and has_backlog
         if self._watchdog.detect_stall(
-            self.report, self._can_be_replaced(peers), self._catch_up_index, is_receiving
+            self.report, self._can_be_replaced(peers), catch_up_index, is_receiving
         ):
             logger.warning("stopping etcd: it has not joined the others' service in time")
             self._watchdog.record_stall(self.report, await self._probe_peer_port())

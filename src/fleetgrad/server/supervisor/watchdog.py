@@ -13,7 +13,7 @@ _FAILURE_WINDOW_SECONDS = 300.0
 _MAX_CONSECUTIVE_FAILURE_COUNT = 2
 """Failures between which the member did not become a verified voter."""
 _MAX_FAILURE_COUNT = 5
-"""All failures. Damage can also crash a verified member, for example at each compaction."""
+"""Failures that each follow the previous one within the window. Damage can also crash a verified member."""
 _STALL_TIMEOUT_SECONDS = 15.0
 MIN_TRANSFER_BYTES_PER_SECOND = 10_000
 """Heartbeats and probes alone stay below it."""
@@ -204,24 +204,26 @@ class TransferMeter:
 class Watchdog:
     def __init__(self) -> None:
         self._failure_times: list[float] = []
-        self._consecutive_failure_count = 0
+        self._consecutive_failure_count = self._recurring_failure_count = 0
+        self._backlog_index = 0
         self._stall_start: tuple[float, int] | None = None
         self._stall_timeout_seconds = _STALL_TIMEOUT_SECONDS
 
     @property
     def fails_repeatedly(self) -> bool:
         """Whether restarts do not help. A rejoin is the last resort, since it discards a vote."""
-        failure_count = len(self._list_recent_failures())
-        return (
-            failure_count >= _MAX_FAILURE_COUNT
-            or min(failure_count, self._consecutive_failure_count) >= _MAX_CONSECUTIVE_FAILURE_COUNT
+        return len(self._list_recent_failures()) > 1 and (
+            self._recurring_failure_count >= _MAX_FAILURE_COUNT
+            or self._consecutive_failure_count >= _MAX_CONSECUTIVE_FAILURE_COUNT
         )
 
     def _list_recent_failures(self) -> list[float]:
         return [t for t in self._failure_times if time.monotonic() - t < _FAILURE_WINDOW_SECONDS]
 
     def record_failure(self) -> None:
-        self._failure_times = [*self._list_recent_failures(), time.monotonic()]
+        recent_times = self._list_recent_failures()
+        self._failure_times = [*recent_times, time.monotonic()]
+        self._recurring_failure_count = self._recurring_failure_count + 1 if recent_times else 1
         self._consecutive_failure_count += 1
 
     def record_recovery(self) -> None:
@@ -233,6 +235,16 @@ class Watchdog:
     def record_cpu_wait(self, seconds: float) -> None:
         if self._stall_start:
             self._stall_start = self._stall_start[0] + seconds, self._stall_start[1]
+
+    def update_backlog_index(self, last_index: int, leader_index: int) -> int:
+        """Return the index at which the member's backlog ends. Writes extend it during the transfer.
+
+        Once `last_index` reaches it, it is constant for the rest of the stall. Otherwise a member that
+        stores each new entry, but never serves, would never time out.
+        """
+        if self._stall_start is None or last_index < self._backlog_index:
+            self._backlog_index = leader_index
+        return self._backlog_index
 
     def detect_stall(
         self, own: ReplicaReport, peers_can_serve: bool, catch_up_index: int = 0, is_receiving: bool = False
