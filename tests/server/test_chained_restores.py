@@ -8,7 +8,7 @@ import shutil
 
 import pytest
 
-from fleetgrad.deployment import backup
+from fleetgrad.deployment import backup, restore
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.client.receipts import _hash_path
 from fleetgrad.server.admin_client import AdminClient
@@ -225,16 +225,32 @@ def run_discarded_cluster(cluster, backup_directory, options, commands):
     shutil.rmtree(cluster.root / "cluster")
 
 
+@pytest.fixture
+def collected_files(monkeypatch):
+    """The result of `collect_receipts` in each restore, oldest first."""
+    results, collect_receipts = [], restore.collect_receipts
+
+    def record_result(*arguments):
+        results.append(collect_receipts(*arguments))
+        return results[-1]
+
+    monkeypatch.setattr(restore, "collect_receipts", record_result)
+    return results
+
+
 @pytest.mark.parametrize("starts_without_receipts", [False, True])
 @pytest.mark.parametrize("has_skips", [False, True])
 @pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 20))])
-def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips, starts_without_receipts):
+def test_generated_chain_of_restores_loses_no_change(
+    cluster, collected_files, seed, has_skips, starts_without_receipts
+):
     """Each restore gets only the previous cluster's directory, or only the user's copies.
 
     With `has_skips`, discarded clusters use the same path, and only their receipts may be named.
     With `starts_without_receipts`, a first attempt has no --receipts, and must refuse or lose nothing.
     """
     rng, backup_directories, discarded_names = random.Random(seed), [], set()
+    omitted_names = set()
     for restore_index in range(5):
         backup_step = rng.randrange(5)
         for step in range(5):
@@ -264,13 +280,16 @@ def test_generated_chain_of_restores_loses_no_change(cluster, seed, has_skips, s
             with contextlib.suppress(InputError):
                 key_options = [option for option in options if option == "--replace-server-key"]
                 report = restore_in_place(cluster, backup_directory, *key_options)
+                omitted_names |= {path.name for path in collected_files[-1].omitted_receipts}
         try:
             report = report or restore_in_place(cluster, backup_directory, *options)
         except InputError as error:
             # Only the copies have the recent shares that an earlier restore without --receipts omitted.
             if not starts_without_receipts or has_skips or "the rollout change" not in str(error):
                 raise
-            assert str(error).count("cannot apply") == str(error).count("): the rollout change")
+            for failure in str(error).partition(". Pass --receipts")[0].split("; "):
+                match = re.fullmatch(r"cannot apply .*/(\S+\.msgpack), .*\): the rollout change", failure)
+                assert match[1] in omitted_names if match else failure.endswith("has later receipts"), failure
             report = restore_in_place(cluster, backup_directory, *options, *create_copy_options(cluster))
         assert cluster.read_state() == expected_state
         for failure in report["skipped_receipts"]:

@@ -17,7 +17,7 @@ from tests.server.test_chained_restores import (
     move_cluster,
     restore_in_place,
 )
-from tests.server.test_receipts import create_rotation, downgrade_receipts
+from tests.server.test_receipts import change_weights, create_rotation, downgrade_receipts
 
 cluster = test_chained_restores.cluster
 
@@ -240,6 +240,125 @@ def test_superseded_change_of_an_abandoned_restore_does_not_fail_a_later_backup(
         shutil.rmtree(cluster.root / "cluster")
         assert restore_in_place(cluster, backup_directory)["skipped_receipts"] == []
         assert cluster.read_state() == expected_state
+
+
+def run_abandoned_cluster(cluster, advance_clock, commands, operator=1):
+    """Run `commands` on a restored cluster, delete it, and return a later backup of the original."""
+    backup_directory, archive = create_backup(cluster), cluster.archive
+    original_directory = move_cluster(cluster)
+    restore_in_place(cluster, backup_directory)
+    for command in commands:
+        cluster.run_command(*command, operator=operator)
+    advance_clock(3600)
+    fail_back(cluster, original_directory, archive)
+    cluster.commit_version()
+    return create_backup(cluster, "later")
+
+
+@pytest.mark.parametrize("record", ["skipped", "absent"])
+def test_abandoned_share_without_its_restore_record_ends_no_exclusion(cluster, advance_clock, record):
+    run_abandoned_cluster(cluster, advance_clock, [("rollout", "set", 0.5, "--label", "site=north")])
+    set_rollout(cluster, 0, site="north")
+    backup_directory, expected_state, options = create_backup(cluster, "last"), cluster.read_state(), []
+    if record == "skipped":
+        options = ["--receipts", cluster.restore_backup(backup_directory, operators=[1])["directory"]]
+    else:
+        delete_copies(cluster)
+    cluster.restore_backup(backup_directory, *options, operators=[1])
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.parametrize("is_old_format", [False, True])
+@pytest.mark.parametrize("description", CHANGES)
+def test_abandoned_change_in_an_operator_directory_stays_skipped(
+    cluster, advance_clock, description, is_old_format
+):
+    run_abandoned_cluster(cluster, advance_clock, [CHANGES[description]])
+    if is_old_format:
+        downgrade_receipts(cluster)
+        delete_copies(cluster)
+    backup_directory, expected_state = create_backup(cluster, "last"), cluster.read_state()
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts")
+    options, next_directory = ("--receipts", report["directory"]), cluster.create_backup("next")
+    with pytest.raises(InputError, match=description):
+        cluster.restore_backup(backup_directory, *options)
+    cluster.restore_backup(next_directory, *options)
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.parametrize("is_old_format", [False, True])
+@pytest.mark.parametrize("description", [text for text in CHANGES if "revocation" not in text])
+def test_abandoned_receipts_do_not_hide_a_missed_change(cluster, advance_clock, description, is_old_format):
+    first_key = cluster.read_state()[0]["a"].public_key
+    rollback_command = ("training", "rollback", change_weights(cluster))
+    cluster.commit_version()
+    commands = [
+        ("rollout", "set", 0.5, "--label", "site=north"),
+        ("agents", "quarantine", "a"),
+        ("agents", "release", "a"),
+        ("agents", "rotate-key", "a", "--public-key", "19" * 32),
+        ("agents", "rotate-key", "a", "--public-key", first_key, "--reuse-keys"),
+        rollback_command,
+    ]
+    run_abandoned_cluster(cluster, advance_clock, commands)
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "remote" / "operator"))
+    backup_directory = cluster.create_backup("last")
+    cluster.run_command(*CHANGES[description], operator=2)
+    for path in cluster.operators[2].glob("receipts/*"):  # as on another account
+        for copy_path in list(cluster.root.glob(f"state/**/{path.name}")):
+            copy_path.unlink()
+    if is_old_format:
+        downgrade_receipts(cluster)
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0, 1])
+    with pytest.raises(InputError, match=f"lacked it: {description}"):
+        cluster.restore_backup(
+            cluster.create_backup("next"), "--receipts", report["directory"], operators=[0, 1, 2]
+        )
+
+
+@pytest.mark.parametrize("passes_original", [False, True])
+@pytest.mark.parametrize("description", [None, *CHANGES])
+def test_abandoned_copies_fail_a_restore_only_with_a_lost_change(
+    cluster, advance_clock, description, passes_original
+):
+    command = CHANGES.get(description, ("rollout", "set", 0.5))
+    backup_directory = run_abandoned_cluster(cluster, advance_clock, [command], operator=0)
+    expected_state, options = cluster.read_state(), ["--receipts", move_cluster(cluster)] * passes_original
+    if description:
+        with pytest.raises(InputError, match=description):
+            restore_in_place(cluster, backup_directory, *options)
+        options.append("--skip-failed-receipts")
+    restore_in_place(cluster, backup_directory, *options)
+    next_directory = create_backup(cluster, "next")
+    shutil.rmtree(cluster.root / "cluster")
+    restore_in_place(cluster, next_directory)
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+@pytest.mark.parametrize(
+    "description", ["the key of 'a'", "the quarantine of 'a'", "the rollback to version=0"]
+)
+def test_replaced_change_without_unix_time_is_named_unless_the_restore_had_it(
+    cluster, description, is_abandoned
+):
+    version = change_weights(cluster)
+    cluster.commit_version()
+    backup_directory = cluster.create_backup()
+    cluster.run_command(*CHANGES[description], operator=1)
+    downgrade_receipts(cluster)
+    # The files are the same if the change follows the restore.
+    cluster.restore_backup(backup_directory, operators=[] if is_abandoned else [1])
+    cluster.run_command(*create_rotation())
+    cluster.run_command("training", "rollback", version)
+    for action in ("quarantine", "release"):
+        cluster.run_command("agents", action, "a")
+    expected_state = cluster.read_state()
+    if is_abandoned:
+        with pytest.raises(InputError, match=f"has no time.*: {description}"):
+            cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, *["--skip-failed-receipts"] * is_abandoned)
+    assert cluster.read_state() == expected_state
 
 
 def test_replica_clock_that_is_ahead_does_not_make_a_restore_abandoned(cluster, advance_clock):

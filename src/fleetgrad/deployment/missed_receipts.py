@@ -1,5 +1,6 @@
 """Finding the changes that a restore lacks, among the receipts that it cannot put in order with the rest."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -7,9 +8,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
-from fleetgrad.coordinator.rollback import RESTORE_REASON, is_chosen_rollback
+from fleetgrad.coordinator.rollback import is_chosen_rollback
 from fleetgrad.coordinator.rollout import format_labels, get_exclusion_labels, list_current_shares
-from fleetgrad.deployment.receipt_order import find_rollback_source
+from fleetgrad.deployment.receipt_order import find_rollback_source, list_restores, split_into_epochs
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin.changes.devices import is_simulated_name
 from fleetgrad.server.admin.client.receipts import Receipt
@@ -85,6 +86,33 @@ def _is_superseded(receipt: Receipt, value: object, history: list[_Change], repl
     return any(index in replay_indexes for index in indexes)
 
 
+def _get_max_unix_time(receipt: Receipt) -> float:
+    """No change is known to follow a receipt without `unix_time`."""
+    return receipt.unix_time or math.inf
+
+
+def _find_missed_rollbacks(
+    archive: Archive, epochs: list[list[Receipt]], restored_version: int
+) -> list[Receipt]:
+    """A rollback of a later epoch supersedes one of an earlier epoch only if its time is also later."""
+    rollbacks = [[r for r in epoch if r.rollback_source_version is not None] for epoch in epochs]
+    restored_digest, missed_receipts = archive.get_coefficients(restored_version).digest, {}
+    for epoch_index, epoch in enumerate(rollbacks):
+        if not epoch:
+            continue
+        receipts = [
+            receipt
+            for index, other_epoch in enumerate(rollbacks)
+            for receipt in other_epoch
+            if index <= epoch_index or receipt.unix_time > _get_max_unix_time(epoch[-1])
+        ]
+        version = find_rollback_source(archive, receipts)
+        if version is not None and archive.get_coefficients(version).digest != restored_digest:
+            receipt = next(r for r in reversed(receipts) if r.rollback_source_version == version)
+            missed_receipts[id(receipt)] = receipt
+    return list(missed_receipts.values())
+
+
 def _check_restore(
     archive: Archive, entries: Sequence[Entry], restore_index: int, receipts: list[Receipt]
 ) -> Iterator[tuple[Receipt, str]]:
@@ -101,24 +129,24 @@ def _check_restore(
     for device in (device for receipt in receipts for device in receipt.enrolled_devices):
         label_keys.setdefault(device.name, set()).update(device.labels)
     histories = _read_histories(archive, entries, replay_indexes.stop, label_keys)
-    last_values = {
-        name: (receipt, value) for receipt in receipts for name, value in _iterate_values(receipt, label_keys)
-    }
-    for name, (receipt, value) in last_values.items():
-        history = histories[name]
-        if history[-1].value != value and not _is_superseded(receipt, value, history, replay_indexes):
-            yield receipt, name
-    source_version = find_rollback_source(archive, receipts)
+    # An abandoned epoch has higher versions than the changes that followed it, so each is checked separately.
+    indexes = {id(receipt): index for index, receipt in enumerate(receipts)}
+    epochs = [sorted(epoch, key=lambda r: indexes[id(r)]) for epoch in split_into_epochs(receipts)]
+    for epoch in epochs:
+        last_values = {name: (r, value) for r in epoch for name, value in _iterate_values(r, label_keys)}
+        for name, (receipt, value) in last_values.items():
+            history = histories[name]
+            if history[-1].value != value and not _is_superseded(receipt, value, history, replay_indexes):
+                yield receipt, name
     sources = [
         body.source_version
         for index, body in bodies.items()
         if isinstance(body, Rollback)
         and (index == restore_index or (index > restore_index and is_chosen_rollback(body)))
     ]
-    digests = [archive.get_coefficients(v).digest for v in (source_version, sources[0]) if v is not None]
-    if len(sources) == 1 and digests[0] != digests[-1]:
-        receipt = next(r for r in reversed(receipts) if r.rollback_source_version == source_version)
-        yield receipt, f"the rollback to version={source_version}"
+    if len(sources) == 1:
+        for receipt in _find_missed_rollbacks(archive, epochs, sources[0]):
+            yield receipt, f"the rollback to version={receipt.rollback_source_version}"
 
 
 def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> Iterator[tuple[Receipt, str]]:
@@ -126,12 +154,10 @@ def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> It
     if archive.state.version < archive.head_index:  # only a restore skips version numbers
         return
     entries, min_version = list(archive.iterate_admin_entries())[::-1], 0
-    for entry in entries:
-        if isinstance(entry.body, Rollback) and entry.body.reason == RESTORE_REASON:
-            versions = range(min_version, entry.body.step.version)
-            receipts = [receipt for receipt in earlier_receipts if receipt.version in versions]
-            yield from _check_restore(archive, entries, entry.index, receipts)
-            min_version = versions.stop
+    for restore in list_restores(archive):
+        receipts = [r for r in earlier_receipts if min_version <= r.version < restore.version]
+        yield from _check_restore(archive, entries, restore.head_index, receipts)
+        min_version = restore.version
 
 
 def find_lost_shares(
@@ -162,7 +188,7 @@ def find_lost_changes(
         for name, value in _iterate_values(replace(receipt, rollout=None), label_keys)
     }
     for name, (receipt, value) in last_values.items():
-        later_values = [change.value for change in histories[name] if change.unix_time > receipt.unix_time]
+        later_values = [c.value for c in histories[name] if c.unix_time > _get_max_unix_time(receipt)]
         if value not in (histories[name][-1].value, *later_values):
             yield receipt, name
     rollback_times = {
@@ -176,7 +202,7 @@ def find_lost_changes(
             if not is_simulated_name(name):
                 yield receipt, f"the revocation of {name!r}"
         version = receipt.rollback_source_version
-        if version is not None and rollback_times.get(version, 0.0) < receipt.unix_time:
+        if version is not None and rollback_times.get(version, 0.0) < _get_max_unix_time(receipt):
             yield receipt, f"the rollback to version={version}"
     for receipt in [receipt for receipt in epoch if receipt.rollout][-1:]:  # a restore ends the other shares
         for labels in list_exclusions(receipt.rollout):

@@ -10,7 +10,7 @@ import msgspec
 
 from fleetgrad.config.replica import load_administrator_config
 from fleetgrad.deployment.backup import BackupSource
-from fleetgrad.deployment.receipt_order import order_receipts
+from fleetgrad.deployment.receipt_order import order_receipts, split_abandoned_epochs
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin.client.receipts import (
     BUNDLE_PATTERN,
@@ -41,6 +41,8 @@ class ReceiptFiles(NamedTuple):
     """This user's copies that are not applied, because they were not passed or are in `skipped_names`."""
     skipped_names: frozenset[str] = frozenset()
     """The receipts that a restore in the backup's history, or the newest passed one, has skipped."""
+    bundled_names: frozenset[tuple[int, str]] = frozenset()
+    """The first version of each restored cluster, with each receipt that its restore applied."""
 
 
 def _is_source_present(source: BackupSource) -> bool:
@@ -68,6 +70,15 @@ def _list_renamed_directories(path: Path) -> list[Path]:
 def _list_later_epochs(archive: Archive, receipts: dict[Path, Receipt]) -> list[list[Receipt]]:
     files = remove_trial_receipts(archive, ReceiptFiles(receipts, []))
     return order_receipts(files.receipts.values(), archive.state)[1]
+
+
+def _remove_abandoned_copies(
+    archive: Archive, copies: dict[Path, Receipt], receipts: dict[Path, Receipt]
+) -> dict[Path, Receipt]:
+    """Return `copies` without the epochs that `archive` or `receipts` show to be abandoned."""
+    epochs = split_abandoned_epochs(archive, _list_later_epochs(archive, receipts | copies))[1]
+    abandoned_ids = {id(receipt) for epoch in epochs for receipt in epoch}
+    return {path: receipt for path, receipt in copies.items() if id(receipt) not in abandoned_ids}
 
 
 def _has_unread_changes(
@@ -125,6 +136,7 @@ def _read_directories(
         {path: receipts[path] for path in unique_paths.values()},
         [text for path, text in failures.items() if path.name not in intact_names],
         frozenset(path.name for path in receipts if path.parent in replayed_paths),
+        bundled_names=frozenset((version, p.name) for p in receipts if (version := versions[p.parent])),
     )
 
 
@@ -174,9 +186,10 @@ def _describe_source_omissions(
     expected_items = dict.fromkeys(_list_renamed_directories(source_path), passed_items)
     expected_items |= dict.fromkeys(list_copy_directories(public_keys), read_items)
     for path, items in expected_items.items():
-        own_files = {
-            p: r for p, r in read_receipts(path, public_keys)[0].items() if not (_is_bundled(p) or r.restore)
-        }
+        files = read_receipts(path, public_keys)[0]
+        if is_copy_directory(path):  # the replay names each of their changes that the result lacks
+            files = _remove_abandoned_copies(archive, files, receipts)
+        own_files = {p: r for p, r in files.items() if not (_is_bundled(p) or r.restore)}
         if _has_unread_changes(archive, own_files, items, bool(directories)):
             failures.append(
                 f"{source_path}, which took the backup, has changed, and {path} has later receipts"
@@ -229,12 +242,12 @@ def collect_receipts(
         if not directory.is_dir():
             raise InputError(f"receipts={directory} is not a directory")
     source_paths = _list_source_paths(source, directories, public_keys)
-    receipts, failures, replayed_names, *_ = _read_directories(
+    receipts, failures, replayed_names, *_, bundled_names = _read_directories(
         archive, [*directories, *source_paths], public_keys
     )
     all_keys = add_later_public_keys(archive, (), public_keys)
     copy_directories = list_copy_directories(all_keys)
-    copies, copy_failures, replayed_copy_names, *_ = _read_directories(
+    copies, copy_failures, replayed_copy_names, *_, bundled_copy_names = _read_directories(
         archive, copy_directories, all_keys, receipts
     )
     history_skipped_names = _list_skipped_names(
@@ -265,6 +278,7 @@ def collect_receipts(
         replayed_names | replayed_copy_names | history_skipped_names,
         omitted_receipts,
         skipped_names,
+        bundled_names | bundled_copy_names,
     )
 
 

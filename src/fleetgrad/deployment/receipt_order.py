@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+from fleetgrad.coordinator.entries import Rollback
+from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.admin.client.receipts import Receipt
 from fleetgrad.storage.archive import Archive
@@ -41,6 +43,28 @@ def order_receipts(receipts: Iterable[Receipt], state: State) -> tuple[list[Rece
     return earlier_receipts + epoch[:index], [epoch[index + 1 :], *epochs[epoch_index + 1 :]]
 
 
+def list_restores(archive: Archive) -> list[Receipt]:
+    """Return the version and index of each restore in the history of `archive`, oldest first."""
+    return [
+        Receipt(entry.body.step.version, entry.index)
+        for entry in archive.iterate_admin_entries()
+        if isinstance(entry.body, Rollback) and entry.body.reason == RESTORE_REASON
+    ][::-1]
+
+
+def is_ancestor_epoch(archive: Archive, epoch: list[Receipt]) -> bool:
+    """Return True if `archive` has entries of the cluster that wrote `epoch`."""
+    if epoch[0].restore:
+        return archive.has_version(epoch[0].version)
+    starts = [Receipt(0, 0), *list_restores(archive)]
+    return any(len(split_into_epochs([start, epoch[0]])) == 1 for start in starts)
+
+
+def _get_restore_time(epoch: list[Receipt]) -> float:
+    """The `RestoreRecord` is absent if it was skipped or not passed, and before release 0.7.0."""
+    return epoch[0].unix_time if epoch[0].restore else epoch[0].version / 1000
+
+
 def split_abandoned_epochs(
     archive: Archive, epochs: list[list[Receipt]]
 ) -> tuple[list[list[Receipt]], list[list[Receipt]]]:
@@ -51,8 +75,8 @@ def split_abandoned_epochs(
     """
     continuing_epochs, abandoned_epochs = list[list[Receipt]](), list[list[Receipt]]()
     last_unix_time = archive.entries.read_entry(archive.head_index).unix_time
-    for epoch in epochs:
-        if epoch and epoch[0].restore and epoch[0].unix_time < last_unix_time:
+    for epoch_index, epoch in enumerate(epochs):
+        if epoch_index and _get_restore_time(epoch) < last_unix_time:
             abandoned_epochs.append(epoch)
         else:
             continuing_epochs.append(epoch)

@@ -1,6 +1,7 @@
 """Repeating the receipted changes that a backup lacks."""
 
 import hashlib
+import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
@@ -26,6 +27,7 @@ from fleetgrad.deployment.receipt_collection import (
 )
 from fleetgrad.deployment.receipt_order import (
     find_rollback_source,
+    is_ancestor_epoch,
     order_receipts,
     split_abandoned_epochs,
     split_into_epochs,
@@ -268,13 +270,40 @@ def _find_lost_groups(archive: Archive, epochs: Sequence[Sequence[Receipt]]) -> 
 def _list_late_revocations(archive: Archive, files: ReceiptFiles, receipts: list[Receipt]) -> list[Receipt]:
     """A revocation is permanent, so it also applies out of order, unless its cluster was abandoned."""
     replayed_ids = {id(r) for path, r in files.receipts.items() if path.name in files.replayed_names}
+    skipped_ids = replayed_ids & {id(r) for p, r in files.receipts.items() if p.name in files.skipped_names}
     return [
         receipt
         for epoch in split_into_epochs(receipts)
         for receipt in epoch
         if receipt.revoked_names
-        and (id(receipt) not in replayed_ids or not epoch[0].restore or archive.has_version(epoch[0].version))
+        and (
+            id(receipt) not in (replayed_ids if epoch[0].restore else skipped_ids)
+            or is_ancestor_epoch(archive, epoch)
+        )
     ]
+
+
+def _find_unordered_changes(
+    archive: Archive, files: ReceiptFiles, epochs: list[list[Receipt]]
+) -> list[tuple[Receipt, str]]:
+    """Describe each change without `unix_time` that a later epoch replaced, but may have preceded."""
+    source_version = find_rollback_source(archive, [receipt for epoch in epochs for receipt in epoch])
+    changes: list[tuple[Receipt, str]] = []
+    earlier_receipts: list[Receipt] = []
+    for epoch, next_epoch in itertools.pairwise(epochs):
+        earlier_receipts += epoch
+        keeps_rollback = find_rollback_source(archive, earlier_receipts) == source_version
+        names = {name for version, name in files.bundled_names if version <= next_epoch[0].version}
+        ordered_ids = {id(receipt) for path, receipt in files.receipts.items() if path.name in names}
+        receipts = list(itertools.takewhile(lambda r: not r.unix_time, reversed(epoch)))[::-1]
+        changes += [
+            (receipt, description)
+            for receipt, description in (find_lost_changes(archive, [], receipts) if receipts else ())
+            if id(receipt) not in ordered_ids
+            and not receipt.revoked_names
+            and (receipt.rollback_source_version is None or not keeps_rollback)
+        ]
+    return changes
 
 
 def _find_omitted_changes(
@@ -368,6 +397,7 @@ def replay_receipts(
             conflicts += [(receipt, text) for text in replayer.take_conflicts()]
     replayer.append_unseen_exclusions(unix_time)
     abandoned_changes = [c for epoch in abandoned_epochs for c in find_lost_changes(archive, receipts, epoch)]
+    unordered_changes = _find_unordered_changes(archive, files, epochs)
     abandoned_ids = {id(receipt) for epoch in abandoned_epochs for receipt in epoch}
     replayed_ids, old_skipped_names = set(map(id, receipts)), files.skipped_names & files.replayed_names
     applied_receipts = {
@@ -389,6 +419,9 @@ def replay_receipts(
         + _describe_failures(files, conflicts, "it undoes a change that its cluster may have lacked")
         + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it")
         + _describe_failures(files, abandoned_changes, "an earlier cluster ran after its cluster's restore")
+        + _describe_failures(
+            files, unordered_changes, "it has no time, and a restored cluster changed it too"
+        )
         + _describe_failures(files, replaced_keys, "--replace-server-key is not given")
         + _describe_omitted_changes(files, omitted_changes),
         applied_receipts,
