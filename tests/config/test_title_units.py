@@ -3,7 +3,7 @@
 import pytest
 
 from fleetgrad.config.tables import read_table
-from fleetgrad.config.units import PRICE_UNITS, read_unit_factors
+from fleetgrad.config.units import KWH_PER_UNIT, PRICE_UNITS, read_unit_factors
 from fleetgrad.errors import InputError
 
 
@@ -33,7 +33,6 @@ def read_factor_with_currency(directory, title):
         ("$/MWhr", 0.001),
         ("Prices 2026 cents/kWh", 0.01),
         ("Standing charge (pence per day): 45", 1.0),
-        ("Prices in cents/kWh\nRenewable credit: 2 $/MWh", 0.01),
         ("Standing charge (pence per week): 315", 1.0),
         ("Service (cents per meter per day): 98", 1.0),
         ("Prices in cents, 60-minute intervals", 0.01),
@@ -82,6 +81,14 @@ def test_price_unit_in_a_title_is_applied(tmp_path, title, expected_factor):
         "Charge in cents is 98",
         "Feed-in tariff (c/kWh) - 5.5",
         "Export rate (p/kWh),Flat,15",
+        "Preise in Euro\nNetzentgelte in Cent pro kWh sind nicht enthalten",
+        "Prices in GBP\nStanding charge unit,pence",
+        "Prices in EUR\nContract volumes are in MWh",
+        "Prix en cts TTC/kWh",
+        "Prix en cts € TTC/kWh",
+        "Unit rate (p inc VAT/kWh)",
+        "Economy 7 (p/kWh)\nDivide by 100 for £/kWh",
+        "Zone 4 ($/MWh)\nDivide by 1000 for the price per kWh",
         "Climate Change Levy (p/unit) not included",
         "Netzentgelte in ct pro kWh sind nicht enthalten",
         "Prices in dollars (your bill shows them as cents)",
@@ -107,7 +114,7 @@ def test_unit_of_another_amount_is_not_applied(tmp_path, title):
 @pytest.mark.parametrize("suffix", [": 01/07/2027 - 30/09/2027", " June 1 - September 30", " for region 12"])
 def test_title_unit_before_a_number_must_agree_with_other_statements(tmp_path, suffix):
     title = f"Unit rates (p/kWh){suffix}"
-    with pytest.raises(InputError, match="disagree"):
+    with pytest.raises(InputError, match=r"disagree|another amount"):
         read_price_factor(tmp_path, f"{title}\nMultiply by 10 for GBP/MWh")
     with pytest.raises(InputError, match=r"disagree|another amount"):
         read_factor_with_currency(tmp_path, title)
@@ -119,11 +126,24 @@ def test_currency_column_does_not_discard_a_subunit_in_the_title(tmp_path, title
         read_factor_with_currency(tmp_path, title)
 
 
-def test_watt_hours_in_a_title_must_agree_with_a_note(tmp_path):
-    with pytest.raises(InputError, match="disagree"):
-        read_price_factor(tmp_path, "Consumption (Wh)\nDivide by 1000 for values in kWh")
+def test_title_with_two_units_needs_the_unit_of_the_rows(tmp_path):
+    title = "Prices in cents/kWh\nRenewable credit: 2 $/MWh"
+    with pytest.raises(InputError, match="another amount"):
+        read_price_factor(tmp_path, title)
+    assert read_price_factor(tmp_path, title, "cents/kWh") == 0.01
 
 
-def test_subunit_before_a_currency_sign_is_not_ignored(tmp_path):
-    with pytest.raises(InputError, match="disagree"):
-        read_price_factor(tmp_path, "Prix en cts € TTC/kWh")
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Consumption (Wh)\nDivide by 1000 for values in kWh",
+        "Demand (kW) - billed as kWh",
+        "Average power in W\nTotal in kWh: 23150",
+    ],
+)
+def test_note_in_a_title_does_not_supply_a_required_unit(tmp_path, title):
+    (tmp_path / "meter.csv").write_text(f"{title}\nstart,value\n00:00,12\n")
+    table = read_table(tmp_path / "meter.csv", ["start", "value"], "start, value")
+    units = {word: ("energy", factor) for word, factor in KWH_PER_UNIT.items()}
+    with pytest.raises(InputError, match="no energy unit"):
+        read_unit_factors(table, "value", [], units, ("unit", ""))

@@ -1,16 +1,7 @@
-"""The phrases of a file's title that state a unit, and what each unit applies to."""
+"""The phrases of a file's title that state a unit, and whether each is the unit of the rows."""
 
 import calendar
 import re
-from enum import IntEnum
-
-
-class UnitScope(IntEnum):
-    OTHER_AMOUNT = 0
-    """A number stands next to the unit, as in a standing charge."""
-    AMBIGUOUS = 1
-    ROWS = 2
-
 
 _HUNDREDTH_NAMES = (
     "cent cents centen eurocent eurocents centimes céntimos centavos pence øre öre rappen paise"
@@ -26,17 +17,20 @@ _SUBUNIT = (
     rf"(?!(?:{_OTHER_DENOMINATOR})?{_PER}{_PERIOD})"
 )
 _UNIT_PATTERN = re.compile(
-    rf"(?:{_HUNDREDTH}(?<!\b\w) (?:€ |(?=€|d'euro)))?\S{{1,10}}(?: ?(?:/|per) ?| {_FOREIGN_PER} )[km]?wh\b"
+    rf"\S{{1,10}}(?: ?(?:/|per) ?| {_FOREIGN_PER} )[km]?wh\b"
     rf"|{_HUNDREDTH} ?(?:/|per) ?unit\b"
     rf"|(?:\b(?:in|as|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
     rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?|\bm?wh\b",
     re.IGNORECASE,
 )
-_INFORMAL_PATTERN = re.compile(rf"(?i)^as\b|unit$| {_FOREIGN_PER} ")
-"""These phrases apply to the rows only after `_PRICE_LABEL_PATTERN`."""
-_PRICE_LABEL_PATTERN = re.compile(
-    r"(?i)\W*((unit )?(prices?|rates?)|(arbeits)?preise?|priser)?( (shown|in|i))*\W*"
+_DETACHED_SUBUNIT_PATTERN = re.compile(rf"(?<!per )\b(?:{'|'.join(HUNDREDTHS)})(?= .{{0,24}}(?i:[km]wh))")
+"""As in "ct brutto/kWh". A capital, as in "Tariff C", is a name."""
+_EXPLICIT_PATTERN = re.compile(r"(?i)(?:/|per) ?[km]?wh$|^in (?:cents|pence)$")
+_LABEL_PATTERN = re.compile(
+    r"(?i)(?:\W|\b(?:all|unit|prices?|rates?|(?:arbeits)?preise?|priser"
+    r"|values|data|meter|readings|energy|usage|consumption|are|shown|in|i)\b)*"
 )
+"""Every phrase that is not explicit applies to the rows only after this label."""
 _YEAR = r"20[1-9]\d\b"
 _MONTH = rf"\b(?!(?-i:may))(?:{'|'.join([*calendar.month_name[1:], *calendar.month_abbr[1:]])}|sept)\b"
 _DAY = r"(?<![\d.])\d\d?(?:st|nd|rd|th)?\b(?!\.\d)"
@@ -65,31 +59,24 @@ def abbreviate_energy_units(text: str) -> str:
     )
 
 
-def _classify_phrase(prefix: str, phrase: str, suffix: str) -> UnitScope:
+def _applies_to_rows(prefix: str, phrase: str, suffix: str) -> bool:
     """`prefix` and `suffix` are the rest of the line of `phrase`."""
-    suffix = _NON_AMOUNT_PATTERN.sub("_", suffix)
-    if (
-        re.search(r"(?<![\d/-])(?!(19|20)\d\d\b)\d+ ?\Z", _NON_AMOUNT_PATTERN.sub("_", prefix))
-        or re.search(r"\d", phrase)
-        or re.fullmatch(r"\W*\d+([.,]\d+)?\W*", suffix)
-    ):
-        return UnitScope.OTHER_AMOUNT
-    if (
-        re.search(r"\d", suffix)
+    return bool(_EXPLICIT_PATTERN.search(phrase) or _LABEL_PATTERN.fullmatch(prefix)) and not (
+        re.search(r"(?<![\d/-])\d+ ?\Z", _NON_AMOUNT_PATTERN.sub("_", prefix))
+        or re.search(r"\d", phrase + _NON_AMOUNT_PATTERN.sub("_", suffix))
         or re.match(r"(?i)[(\[](?!.*wh)", phrase)  # "(cents)" can follow any charge
         or phrase.lower() in ("wh", "mwh")
-        or (_INFORMAL_PATTERN.search(phrase) and not _PRICE_LABEL_PATTERN.fullmatch(prefix))
         or re.search(r"(?i)\b(feed.?in|export (rate|tariff)s?)\b", prefix)
         or (not phrase.lower().endswith("wh") and re.match(f"(?i){_OTHER_DENOMINATOR}", suffix))
-    ):
-        return UnitScope.AMBIGUOUS
-    return UnitScope.ROWS
+    )
 
 
-def find_title_units(title: str) -> dict[str, UnitScope]:
-    text, scopes = abbreviate_energy_units(title), dict[str, UnitScope]()
+def find_title_units(title: str) -> dict[str, bool]:
+    """Return the phrases of `title` that state a unit, and whether each evidently applies to the rows."""
+    text = abbreviate_energy_units(title)
+    phrases = dict.fromkeys(_DETACHED_SUBUNIT_PATTERN.findall(text), False)
     for match in _UNIT_PATTERN.finditer(text):
         prefix, suffix = text[: match.start()].split("\n")[-1], text[match.end() :].split("\n")[0]
-        phrase, scope = re.sub(r"\d", " ", match[0]), _classify_phrase(prefix, match[0], suffix)
-        scopes[phrase] = max(scope, scopes.get(phrase, scope))
-    return scopes
+        phrase = re.sub(r"\d", " ", match[0])
+        phrases[phrase] = phrases.get(phrase, False) or _applies_to_rows(prefix, match[0], suffix)
+    return phrases

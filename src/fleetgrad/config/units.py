@@ -9,7 +9,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.tables import Table
-from fleetgrad.config.title_units import HUNDREDTHS, UnitScope, abbreviate_energy_units, find_title_units
+from fleetgrad.config.title_units import HUNDREDTHS, abbreviate_energy_units, find_title_units
 
 Units = Mapping[str, tuple[str, float]]
 """The (dimension, factor) of each unit word. A value is multiplied by one factor per dimension."""
@@ -44,10 +44,6 @@ def _is_complete_unit(words: list[str], units: Units) -> bool:
     return {units[word][0] for word in words if word in units} == dict(units.values()).keys()
 
 
-def _has_energy_unit(words: list[str]) -> bool:
-    return not KWH_PER_UNIT.keys().isdisjoint(words)
-
-
 def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -> float:
     factors: dict[str, float] = {}
     for word in words:
@@ -61,13 +57,11 @@ def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -
     return math.prod(factors.values())
 
 
-def _select_implied_words(amount_words: list[str], stated_words: list[str], units: Units) -> list[str]:
-    """The unit of an amount in a title, such as a standing charge, need not be that of the rows."""
-    dimensions = {units[word][0] for word in stated_words if word in units}
-    words = [word for word in amount_words if word in units and units[word][0] not in dimensions]
-    if any(units[word][1] != 1 for word in words):
-        raise ValueError(f"the title states {' '.join(words)} for another amount; state the rows' unit")
-    return words
+def _refuse_other_units(other_words: list[str], row_words: list[str], units: Units) -> None:
+    """A unit in a title may be that of the rows or of another amount, so it must not change the result."""
+    factors = dict(units[word] for word in row_words)
+    if words := [word for word in other_words if units[word][1] != factors.get(units[word][0], 1)]:
+        raise ValueError(f"the title states {words[0]}, possibly for another amount; state the rows' unit")
 
 
 def read_unit_factors(
@@ -80,26 +74,19 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    scopes = find_title_units(table.title)
-    title_words = {
-        scope: _find_unit_words(" ".join(phrase for phrase in scopes if scopes[phrase] == scope), units)
-        for scope in UnitScope
-    }
+    phrases = find_title_units(table.title)
+    title_words = _find_unit_words(" ".join(phrase for phrase in phrases if phrases[phrase]), units)
+    other_words = _find_unit_words(" ".join(phrase for phrase in phrases if not phrases[phrase]), units)
     column_words = _split_words(setting[1]) + _find_unit_words(header, units)
-    amount_words = title_words[UnitScope.AMBIGUOUS] + title_words[UnitScope.OTHER_AMOUNT]
-    # Only a complete unit of the column shows that an ambiguous phrase is about another amount.
-    ambiguous_words = [] if _is_complete_unit(column_words, units) else title_words[UnitScope.AMBIGUOUS]
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)
     for texts in factors:
         try:
-            words = column_words + title_words[UnitScope.ROWS]
             cells = [_split_words(text) for text in texts]
-            # A cell with only a currency does not show whether the prices are in its subunit.
-            words += [word for cell in cells if _has_energy_unit(cell) for word in cell]
-            words += _select_implied_words(amount_words, words, units) + ambiguous_words
-            words += [word for cell in cells if not _has_energy_unit(cell) for word in cell]
+            words = column_words + title_words + [word for cell in cells for word in cell]
             factors[texts] = _combine_factors(words, units, is_energy_required or "" in texts)
+            if not any(_is_complete_unit(unit_words, units) for unit_words in (column_words, *cells)):
+                _refuse_other_units(other_words, words, units)
         except ValueError as error:
             problem = f"{error} (header {header!r}, {setting[0]}={setting[1]!r})"
             raise table.create_error(rows.index(texts), [*unit_columns, column][0], problem) from error
