@@ -390,3 +390,8 @@ def test_zero_export_without_its_import_row_stays_missing(tmp_path):
 
 def test_title_with_a_date_in_the_energy_column_is_not_a_reading(read_text):
     assert read_text("Period;2026-07-14;2026-07-15\n" + format_series([300, 400] * 5)).energy_kwh.size == 10
+
+
+def test_total_in_the_title_does_not_conflict_with_the_unit_in_the_header(read_text):
+    readings = read_text("Total in kWh: 3.5\n" + format_series([300, 400] * 5))
+    assert readings.energy_kwh.sum() == pytest.approx(3.5)

@@ -41,7 +41,8 @@ def _find_unit_words(text: str, units: Units) -> list[str]:
 
 
 def _is_complete_unit(words: list[str], units: Units) -> bool:
-    return {units[word][0] for word in words if word in units} == dict(units.values()).keys()
+    required_dimensions = dict(units.values()).keys() & {"currency", "energy"}
+    return required_dimensions <= {units[word][0] for word in words if word in units}
 
 
 def _combine_factors(words: list[str], units: Units, is_energy_required: bool) -> float:
