@@ -395,3 +395,11 @@ def test_title_with_a_date_in_the_energy_column_is_not_a_reading(read_text):
 def test_total_in_the_title_does_not_conflict_with_the_unit_in_the_header(read_text):
     readings = read_text("Total in kWh: 3.5\n" + format_series([300, 400] * 5))
     assert readings.energy_kwh.sum() == pytest.approx(3.5)
+
+
+@pytest.mark.parametrize(
+    "title", ["Leistung in kW\nPreise in Euro pro kWh", "Energy in kWh, demand in kW", "Usage in kWh\nUOM,W"]
+)
+def test_power_in_the_title_is_not_read_as_energy(read_text, title):
+    with pytest.raises(InputError, match=r"no energy unit|state the rows' unit"):
+        read_text(f"{title}\nmeter,start,value\na,2026-07-14 00:00,1\na,2026-07-14 00:30,2")

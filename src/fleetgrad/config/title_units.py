@@ -9,7 +9,10 @@ _HUNDREDTH_NAMES = (
 HUNDREDTHS = f"¢ c ct cts eurct usc snt sen gr p ore rp {_HUNDREDTH_NAMES}".split()
 _PER = r" ?(?:/|per\b|an?\b) ?"
 _FOREIGN_PER = r"(?:pro|pr\.?|par|por|je)"
-_PERIOD = r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
+_PERIOD = (
+    r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
+    r"(?![ &/-]*(?:hour|night|and\b|or\b|of\b))"
+)
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
 _SUBUNIT = (
@@ -23,14 +26,14 @@ _UNIT_PATTERN = re.compile(
     rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?|\bm?wh\b",
     re.IGNORECASE,
 )
-_DETACHED_SUBUNIT_PATTERN = re.compile(rf"(?<!per )\b(?:{'|'.join(HUNDREDTHS)})(?= .{{0,24}}(?i:[km]wh))")
-"""As in "ct brutto/kWh". A capital, as in "Tariff C", is a name."""
-_EXPLICIT_PATTERN = re.compile(r"(?i)(?:/|per) ?[km]?wh$|^in (?:cents|pence)$")
-_LABEL_PATTERN = re.compile(
-    r"(?i)(?:\W|\b(?:all|unit|prices?|rates?|(?:arbeits)?preise?|priser"
-    r"|values|data|meter|readings|energy|usage|consumption|are|shown|in|i)\b)*"
+_DOUBTFUL_PATTERN = re.compile(
+    rf"(?<!per )\b(?![A-Z]{{1,2}} )(?i:{'|'.join(HUNDREDTHS)})(?= .{{0,24}}(?i:[km]wh))"
+    r"|\b[kM]W\b|(?:\b(?i:in|uom)\W{1,3}|[(\[])(?:W|(?i:kw))\b"
 )
-"""Every phrase that is not explicit applies to the rows only after this label."""
+"""A detached subunit, as in "ct brutto/kWh" but not "Tariff C", or a power."""
+_EXPLICIT_PATTERN = re.compile(r"(?i)(?:/|per) ?[km]?wh$|^in (?:cents|pence)$")
+_PRICE_LABELS = "prices?|rates?|(?:arbeits)?preise?|priser"
+_METER_LABELS = "data|meter|readings|energy|usage|consumption"
 _YEAR = r"20[1-9]\d\b"
 _MONTH = rf"\b(?!(?-i:may))(?:{'|'.join([*calendar.month_name[1:], *calendar.month_abbr[1:]])}|sept)\b"
 _DAY = r"(?<![\d.])\d\d?(?:st|nd|rd|th)?\b(?!\.\d)"
@@ -59,9 +62,10 @@ def abbreviate_energy_units(text: str) -> str:
     )
 
 
-def _applies_to_rows(prefix: str, phrase: str, suffix: str) -> bool:
-    """`prefix` and `suffix` are the rest of the line of `phrase`."""
-    return bool(_EXPLICIT_PATTERN.search(phrase) or _LABEL_PATTERN.fullmatch(prefix)) and not (
+def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool:
+    """`prefix` and `suffix` are the rest of the line. A `phrase` that is not explicit needs `labels`."""
+    has_label = re.fullmatch(rf"(?i)(?:\W|\b(?:{labels}|all|unit|values|are|shown|in|i)\b)*", prefix)
+    return bool(_EXPLICIT_PATTERN.search(phrase) or has_label) and not (
         re.search(r"(?<![\d/-])\d+ ?\Z", _NON_AMOUNT_PATTERN.sub("_", prefix))
         or re.search(r"\d", phrase + _NON_AMOUNT_PATTERN.sub("_", suffix))
         or re.match(r"(?i)[(\[](?!.*wh)", phrase)  # "(cents)" can follow any charge
@@ -71,12 +75,12 @@ def _applies_to_rows(prefix: str, phrase: str, suffix: str) -> bool:
     )
 
 
-def find_title_units(title: str) -> dict[str, bool]:
+def find_title_units(title: str, is_price: bool) -> dict[str, bool]:
     """Return the phrases of `title` that state a unit, and whether each evidently applies to the rows."""
-    text = abbreviate_energy_units(title)
-    phrases = dict.fromkeys(_DETACHED_SUBUNIT_PATTERN.findall(text), False)
+    text, labels = abbreviate_energy_units(title), _PRICE_LABELS if is_price else _METER_LABELS
+    phrases = dict.fromkeys(_DOUBTFUL_PATTERN.findall(text), False)
     for match in _UNIT_PATTERN.finditer(text):
         prefix, suffix = text[: match.start()].split("\n")[-1], text[match.end() :].split("\n")[0]
         phrase = re.sub(r"\d", " ", match[0])
-        phrases[phrase] = phrases.get(phrase, False) or _applies_to_rows(prefix, match[0], suffix)
+        phrases[phrase] = phrases.get(phrase, False) or _applies_to_rows(prefix, match[0], suffix, labels)
     return phrases

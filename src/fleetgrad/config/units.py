@@ -75,7 +75,7 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    phrases = find_title_units(table.title)
+    phrases = find_title_units(table.title, is_price="currency" in dict(units.values()))
     title_words = _find_unit_words(" ".join(phrase for phrase in phrases if phrases[phrase]), units)
     other_words = _find_unit_words(" ".join(phrase for phrase in phrases if not phrases[phrase]), units)
     column_words = _split_words(setting[1]) + _find_unit_words(header, units)

@@ -15,7 +15,7 @@ _TIME_PATTERN = r"^\W*([A-Za-z]{3,9}[.,]* ){0,2}\d"
 
 
 def _find_statements(title: str) -> set[str]:
-    return find_title_zones(title) | set(find_title_units(title))
+    return find_title_zones(title) | set(find_title_units(title, is_price=False))
 
 
 def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> None:
