@@ -28,6 +28,8 @@ Another test shows that an old disk stays stopped if only the damaged member has
 
 **Cost.** The supervisor parses each Raft entry instead of only the last of each poll (not measured). The report has one more optional field, and the marker's format is unchanged.
 
+**Regression.** See [defect-1](defect-1-excluded-member-never-retries.md). Since then, no member is excluded while a suspect disk runs a release before 0.7.0.
+
 **Still open.** In two cases the cluster waits for the operator. `detail` now names a damaged database as a cause, and `docs/recovery.md` gives the remedies.
 
 - Only the damaged member has the last append. No safe fix exists: the disks are the same whether that append never left the leader, or was acknowledged by a disk that was then replaced with an older copy.

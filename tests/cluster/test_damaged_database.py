@@ -26,6 +26,7 @@ FAILING_PROCESSES = {"etcd": ProcessReport(None, 2, is_failing=True)}
 
 
 def create_disk_report(name, last_entry=(2, 10), defect="", **fields):
+    fields.setdefault("last_required_entry", last_entry)
     return replace(create_report(name, defect=defect), position=LogPosition(3, 5, last_entry), **fields)
 
 
@@ -35,12 +36,16 @@ def create_disk_report(name, last_entry=(2, 10), defect="", **fields):
         pytest.param(C, {}, True, id="equal logs"),
         pytest.param(C, {"last_entry": (2, 11), "last_required_entry": (2, 10)}, True, id="a later read"),
         pytest.param(C, {"last_entry": (2, 11), "last_required_entry": (2, 11)}, False, id="a later append"),
-        pytest.param(C, {"last_entry": (2, 11)}, False, id="a later unknown entry"),
+        pytest.param(
+            C, {"last_entry": (2, 11), "last_required_entry": None}, False, id="a later unknown entry"
+        ),
         pytest.param(C, {"processes": {}}, False, id="the failure is not published"),
         pytest.param(B, {"processes": FAILING_PROCESSES}, False, id="a peer fails too"),
         pytest.param(B, {"etcd_role": EtcdRole.LEADER}, False, id="a quorum exists"),
         pytest.param(B, {"is_disconnected_non_voter": True}, False, id="too few other voters"),
         pytest.param(A, {"defect": ""}, False, id="no suspect disk"),
+        pytest.param(A, {"last_required_entry": None}, False, id="the suspect runs release 0.6.0"),
+        pytest.param(B, {"last_required_entry": None}, True, id="a trusted peer runs release 0.6.0"),
     ],
 )
 def test_failing_member_is_excluded_only_if_a_suspect_disk_can_replace_it(name, changes, expected):

@@ -4,9 +4,10 @@ import shutil
 
 import pytest
 
-pytestmark = pytest.mark.cluster
+from fleetgrad.storage.etcd_wal import WalReader
 
 
+@pytest.mark.cluster
 @pytest.mark.fault
 def test_member_whose_wal_is_replaced_while_it_runs_stops_voting(cluster):
     cluster.assert_recovered()
@@ -18,3 +19,18 @@ def test_member_whose_wal_is_replaced_while_it_runs_stops_voting(cluster):
     cluster.wait_for_report(name, lambda report: report.marker.defect and not report.processes["etcd"].pid)
     cluster.start_replicas(absent_name)
     cluster.assert_recovered()
+
+
+@pytest.mark.parametrize(("removed_indexes", "expected"), [([0, 1], True), ([1], True), ([0], False)])
+def test_removal_of_the_last_segment_is_detected_but_a_purge_is_not(tmp_path, removed_indexes, expected):
+    reader = WalReader(tmp_path)
+    assert reader.read_position() is None
+    (wal_directory := tmp_path / "member" / "wal").mkdir(parents=True)
+    for index in range(2):
+        (wal_directory / f"{index}.wal").touch()
+    reader.read_position()
+    assert not reader.has_replaced_segment
+    for index in removed_indexes:
+        (wal_directory / f"{index}.wal").unlink()
+    reader.read_position()
+    assert reader.has_replaced_segment == expected

@@ -174,9 +174,12 @@ def may_exclude_disk(own: ReplicaReport, peers: Sequence[ReplicaReport], replica
     """
     if len(peers) + 1 < replica_count or any(peer.has_quorum or peer.is_etcd_failing for peer in peers):
         return False
+    suspects = [peer for peer in peers if peer.position and peer.marker.defect]
+    # A release before 0.7.0 reports no `last_required_entry`, and would wait for the excluded disk to start.
+    if not suspects or any(peer.last_required_entry is None for peer in suspects):
+        return False
     excluded = replace(own, marker=replace(own.marker, defect=START_DEFECT))
-    has_suspect = any(peer.position and peer.marker.defect for peer in peers)
-    return own.is_etcd_failing and has_suspect and excluded not in _select_candidate_disks([excluded, *peers])
+    return own.is_etcd_failing and excluded not in _select_candidate_disks([excluded, *peers])
 
 
 def _decide_reinstatement(
