@@ -1,7 +1,10 @@
 """`AgentRuntime` receives stops and rollbacks whatever the firmware's source and listener do."""
 
+import pickle
 import select
 import socket
+import subprocess
+import sys
 import threading
 import time
 from dataclasses import replace
@@ -179,6 +182,7 @@ def test_full_queue_skips_no_outcome_and_no_permission():
     listener.record_request = lambda: is_released.wait(60)
     listener.record_reply = listener.record_outcome = listener.record_permission = calls.append
     worker = callbacks.CallbackWorker("listener", timeout_seconds=0)
+    worker.start_thread()
     wrapper = callbacks.CallbackGuard("device").wrap_listener(listener, worker)
     wrapper.record_request()
     wrapper.record_reply("reply")
@@ -187,6 +191,30 @@ def test_full_queue_skips_no_outcome_and_no_permission():
     is_released.set()
     worker.close()
     assert calls == ["outcome", "permission"]
+
+
+def test_runtime_that_is_entered_after_a_fork_calls_the_listener(tmp_path):
+    program = """
+import os, pickle, sys, threading
+from fleetgrad.agent.listener import AgentListener
+from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.policy.basis import BlockBasis
+identity, state_directory = pickle.load(sys.stdin.buffer)
+listener, has_request, threads = AgentListener(), threading.Event(), []
+listener.record_start = lambda *_: threads.append(threading.current_thread())
+listener.record_request = lambda *_: has_request.set()
+runtime = AgentRuntime(identity, state_directory, BlockBasis(identity.spec), listener=listener)
+if os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+with runtime:
+    assert has_request.wait(30)
+    assert [thread.is_alive() for thread in threads] == [True]
+assert not threads[0].is_alive()
+"""
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind(("127.0.0.1", 0))
+        identity = create_identity(World(SMALL_SPEC), udp_socket.getsockname()[1])
+        subprocess.run([sys.executable, "-c", program], input=pickle.dumps((identity, tmp_path)), check=True)
 
 
 def test_blocked_write_suspends_the_permission(tmp_path, monkeypatch):

@@ -64,31 +64,39 @@ class CallbackWorker(Generic[Result]):
         self._required_count = 0
         """The number of pending callbacks up to and including the last one with `is_required`."""
         self._condition = threading.Condition()
-        self._thread = threading.Thread(target=self._run_callbacks, name=name, daemon=True)
+        self._name = name
+        self._thread: threading.Thread | None = None
 
     def start_thread(self) -> None:
-        if self._thread.ident is None:
-            self._thread.start()
+        """Until this call, callbacks are only queued, so the process may fork."""
+        if self._thread is None:
+            self._thread = threading.Thread(target=self._run_callbacks, name=self._name, daemon=True)
+            with self._condition:
+                self._thread.start()
+                self._wait_for_single_callback()
 
     def start_callback(self, callback: Callable[[], Result | None], is_required: bool = False) -> None:
         """Queue `callback`, and wait for it if it is the only one.
 
         Beyond `max_pending_count` it is skipped, unless `is_required`.
         """
-        self.start_thread()
         with self._condition:
             if is_required or self._pending_count < self._max_pending_count:
                 self._pending_count += 1
                 if is_required:
                     self._required_count = self._pending_count
                 self._callbacks.put(callback)
-                if self._pending_count == 1 and not self._condition.wait(self._timeout_seconds):
-                    logger.warning(
-                        "%s exceeds timeout_seconds=%g; calls beyond max_pending_count=%d may be skipped",
-                        self._thread.name,
-                        self._timeout_seconds,
-                        self._max_pending_count,
-                    )
+                if self._thread:
+                    self._wait_for_single_callback()
+
+    def _wait_for_single_callback(self) -> None:
+        if self._pending_count == 1 and not self._condition.wait(self._timeout_seconds):
+            logger.warning(
+                "%s exceeds timeout_seconds=%g; calls beyond max_pending_count=%d may be skipped",
+                self._name,
+                self._timeout_seconds,
+                self._max_pending_count,
+            )
 
     def has_required_callbacks(self) -> bool:
         return self._required_count > 0
@@ -98,7 +106,7 @@ class CallbackWorker(Generic[Result]):
 
     def close(self) -> None:
         self._callbacks.put(None)
-        if self._thread.is_alive():
+        if self._thread and self._thread.is_alive():
             self._thread.join(_CLOSE_TIMEOUT_SECONDS)
 
     def _run_callbacks(self) -> None:
