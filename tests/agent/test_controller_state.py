@@ -113,6 +113,7 @@ def convert_to_release_0_6_0(directory):
     for path in directory.glob("day-*"):
         document = store.read(path.name)
         document.pop("is_heating_forecast", None)
+        document.pop("call_counts", None)
         if not DayRecord.from_document(document).has_plan:
             document["is_heating"] = None
         store.write(path.name, document)
@@ -163,6 +164,28 @@ def test_upgrade_keeps_the_override_of_a_day_without_a_plan(tmp_path, name, outd
     log_override_of_release_0_6_0(tmp_path, plan, expected)
     setpoints = create_controller(tmp_path).choose_setpoint(None, plan, 1, Readings(23, outdoor, 0), override)
     assert setpoints[:2] == expected
+
+
+@pytest.mark.parametrize("name", ["prices", "outdoor_temperatures"])
+@pytest.mark.parametrize("has_previous_day", [True, False])
+@pytest.mark.parametrize(("outdoor", "override", "expected"), [(-5, 26, (28, 26)), (32, 22, (22, 20))])
+def test_override_that_changes_to_the_idle_setpoint_during_an_upgrade_keeps_its_mode(
+    tmp_path, name, has_previous_day, outdoor, override, expected
+):
+    if has_previous_day:
+        choose_setpoints(create_controller(tmp_path), outdoor, 23)
+    plan, readings = create_plan(outdoor, 1)._replace(**{name: None}), Readings(24, outdoor, 0)
+    assert override in create_controller(tmp_path).choose_setpoint(None, plan, 9, readings, 24)[:2]
+    convert_to_release_0_6_0(tmp_path)
+    assert create_controller(tmp_path).choose_setpoint(None, plan, 10, readings, override)[:2] == expected
+
+
+def test_damaged_state_keeps_an_override_that_differs_from_the_mode_of_the_previous_day(tmp_path):
+    choose_setpoints(create_controller(tmp_path), 32, 23)
+    arguments = None, create_plan(-5, 3)._replace(outdoor_temperatures=None), 9, Readings(20, -5, 0), 21
+    assert create_controller(tmp_path).choose_setpoint(*arguments).heating == 21
+    (tmp_path / "control-state").write_bytes(b"damaged")
+    assert create_controller(tmp_path).choose_setpoint(*arguments).heating == 21
 
 
 def test_restart_after_an_upgrade_keeps_an_override_that_no_day_has_logged(tmp_path):

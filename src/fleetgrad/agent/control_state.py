@@ -29,6 +29,8 @@ _MAX_OUTDOOR_CHANGE = 8.0
 _MIN_MEASURED_HOUR_COUNT = 18
 _BALANCE_TEMPERATURE = 15.0
 """In °C. A building heats below this mean of fewer measured hours, which may all be at night."""
+_MAX_HOURLY_OUTDOOR_CHANGE = 3.0
+"""In K. The assumed maximum difference between an hour's logged outdoor reading and a later call's."""
 _MAX_ADJUSTMENT = 2.0
 """In K. A change of the override up to this size is an adjustment, also near the preferred temperature."""
 _SETPOINT_RANGE = (-50.0, 90.0)  # excludes DISABLED_SETPOINT
@@ -75,16 +77,33 @@ def _get_setpoints(day: DayRecord, hour: int) -> FloatArray:
     return np.array([day.setpoints[hour], day.heating_setpoints[hour]])
 
 
+def _infer_modes(day: DayRecord, hour: int, previous_mode: bool | None) -> list[bool]:
+    """Return the possible values of `is_heating` for an override at `hour`. The last one is the default.
+
+    Without a plan, release 0.6.0 logs no mode. It uses the previous day's, or else the outdoor reading's.
+    """
+    if day.is_heating is not None:
+        return [day.is_heating]
+    difference = day.measured_outdoor_temperatures[hour] - _BALANCE_TEMPERATURE
+    if day.call_counts[hour]:  # a release after 0.6.0 logged it, and kept the mode in `control-state`
+        modes = [True, False]
+    elif previous_mode is not None:
+        modes = [previous_mode]
+    elif abs(difference) > _MAX_HOURLY_OUTDOOR_CHANGE:
+        modes = [bool(difference < 0)]
+    else:
+        modes = [True, False]
+    return modes if day.is_heating_forecast is None else [*modes, day.is_heating_forecast]
+
+
 def _infer_override(hours: Sequence[tuple[DayRecord, int]], temperature: float) -> Override | None:
     """Return the override of the last of the logged `hours`. `temperature` is the one that is held now."""
     last_setpoints, modes = _get_setpoints(*hours[-1]), []
+    modes_by_sequence = {day.sequence: day.is_heating for day, _ in hours}
     for day, hour in reversed(hours):
         if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
             break
-        if day.is_heating is None:  # the day has no plan, so either mode may have applied
-            modes += [not day.is_heating_forecast, bool(day.is_heating_forecast)]
-        else:
-            modes.append(day.is_heating)
+        modes += _infer_modes(day, hour, modes_by_sequence.get(day.sequence - 1))
     if not modes or (np.abs(last_setpoints) == DISABLED_SETPOINT).all():
         return None
     is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), modes[-1])
