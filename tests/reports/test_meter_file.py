@@ -398,8 +398,24 @@ def test_total_in_the_title_does_not_conflict_with_the_unit_in_the_header(read_t
 
 
 @pytest.mark.parametrize(
-    "title", ["Leistung in kW\nPreise in Euro pro kWh", "Energy in kWh, demand in kW", "Usage in kWh\nUOM,W"]
+    "title",
+    [
+        "Leistung in kW\nPreise in Euro pro kWh",
+        "Energy in kWh, demand in kW",
+        "Usage in kWh\nUOM,W",
+        "Energy in kWh, demand in kilowatts",
+        "Usage in kWh\nUNITS,KW",
+    ],
 )
 def test_power_in_the_title_is_not_read_as_energy(read_text, title):
     with pytest.raises(InputError, match=r"no energy unit|state the rows' unit"):
         read_text(f"{title}\nmeter,start,value\na,2026-07-14 00:00,1\na,2026-07-14 00:30,2")
+
+
+def test_only_a_stated_power_unit_makes_joined_tables_differ(read_text):
+    def join_tables(title):
+        return f"Unit,KWH\n{format_day('a,{},1')}\n{title}\n{format_day('b,{},1')}"
+
+    with pytest.raises(InputError, match="differs from the first table's"):
+        read_text(join_tables("Unit,KW"))
+    assert read_text(join_tables("Solar 5 kW")).names == ["a", "b"]

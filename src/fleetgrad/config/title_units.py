@@ -11,7 +11,7 @@ _PER = r" ?(?:/|per\b|an?\b) ?"
 _FOREIGN_PER = r"(?:pro|pr\.?|par|por|je)"
 _PERIOD = (
     r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
-    r"(?![ &/-]*(?:hour|night|and\b|or\b|of\b))"
+    r"(?=[^\w\n]*(?!20[1-9]\d\b)\d)"  # only an amount shows a standing charge
 )
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
@@ -27,10 +27,10 @@ _UNIT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 _DOUBTFUL_PATTERN = re.compile(
-    rf"(?<!per )\b(?![A-Z]{{1,2}} )(?i:{'|'.join(HUNDREDTHS)})(?= .{{0,24}}(?i:[km]wh))"
-    r"|\b[kM]W\b|(?:\b(?i:in|uom)\W{1,3}|[(\[])(?:W|(?i:kw))\b"
+    rf"(?<![Pp]er )\b(?![A-Z]{{1,2}}\b)(?i:{'|'.join(HUNDREDTHS)})(?=\.? .{{0,24}}(?i:[km]wh))"
+    r"|(?i:(?:\b(?:in|units?|uom)\W{1,3}|[(\[])[km]w|(?:\b(?:in |(?:units?|uom)[^\w ]\W?)|[(\[])w)\b"
 )
-"""A detached subunit, as in "ct brutto/kWh" but not "Tariff C", or a power."""
+"""A detached subunit, as in "ct brutto/kWh" but not "Tariff C", or a power that is stated as a unit."""
 _EXPLICIT_PATTERN = re.compile(r"(?i)(?:/|per) ?[km]?wh$|^in (?:cents|pence)$")
 _PRICE_LABELS = "prices?|rates?|(?:arbeits)?preise?|priser"
 _METER_LABELS = "data|meter|readings|energy|usage|consumption"
@@ -55,11 +55,12 @@ _NON_AMOUNT_PATTERN = re.compile(
 
 def abbreviate_energy_units(text: str) -> str:
     text = re.sub(r"(?i)\b([km]w)[/-]h\b", r"\1h", re.sub(r"(?i)\bppkwh\b", "p/kWh", text))
-    return re.sub(
+    text = re.sub(
         r"(?i)\b(?:(?:(k)(?:ilo)?|(m)(?:ega)?)[ -]?)?w(?:att)?[ ·-]?(?:hours?|hrs?|stunden?|heures?)\b",
         r"\1\2wh",
         text,
     )
+    return re.sub(r"(?i)(?<=\bin )(?:(k)ilo|(m)ega)?watts\b", r"\1\2w", text)
 
 
 def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool:
