@@ -53,3 +53,8 @@ def test_unknown_subunit_in_a_title_is_refused(tmp_path):
 def test_note_in_a_title_does_not_scale_the_prices(tmp_path):
     with pytest.raises(InputError):
         read_price_factor(tmp_path, "Levy (p/kWh) not included")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="period-3: Ct may mean cents")
+def test_street_in_a_title_is_not_a_subunit(tmp_path):
+    assert read_price_factor(tmp_path, "Tariff for Oak Ct. ($/kWh)") == 1

@@ -403,6 +403,8 @@ def test_total_in_the_title_does_not_conflict_with_the_unit_in_the_header(read_t
         "Leistung in kW\nPreise in Euro pro kWh",
         "Energy in kWh, demand in kW",
         "Usage in kWh\nUOM,W",
+        "Usage in kWh\nUnit of measure,kW",
+        "Energy in kWh, demand in average kW",
         "Energy in kWh, demand in kilowatts",
         "Usage in kWh\nUNITS,KW",
     ],

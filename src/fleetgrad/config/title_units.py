@@ -15,19 +15,18 @@ _PERIOD = (
 )
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
-_SUBUNIT = (
-    rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
-    rf"(?!(?:{_OTHER_DENOMINATOR})?{_PER}{_PERIOD})"
-)
+_SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
 _UNIT_PATTERN = re.compile(
     rf"\S{{1,10}}(?: ?(?:/|per) ?| {_FOREIGN_PER} )[km]?wh\b"
     rf"|{_HUNDREDTH} ?(?:/|per) ?unit\b"
     rf"|(?:\b(?:in|as|units?|uom|currency)\W{{1,3}}(?:{_SUBUNIT}|[km]?wh\b)"
-    rf"|(?:\b(?:prices?|rates?|tariffs?)\W{{1,3}}|[(\[]){_SUBUNIT})(?: ?(?:/|per) ?[km]?wh\b)?|\bm?wh\b",
+    rf"|\b(?:prices?|rates?|tariffs?)\W{{1,3}}{_SUBUNIT}"
+    rf"|[(\[]{_SUBUNIT}(?!(?:{_OTHER_DENOMINATOR})?{_PER}{_PERIOD}))(?: ?(?:/|per) ?[km]?wh\b)?|\bm?wh\b",
     re.IGNORECASE,
 )
 _DOUBTFUL_PATTERN = re.compile(
-    rf"(?<![Pp]er )\b(?![A-Z]{{1,2}}\b)(?i:{'|'.join(HUNDREDTHS)})(?=\.? .{{0,24}}(?i:[km]wh))"
+    rf"(?<![Pp]er )\b(?!(?<!\()[A-Z]{{1,2}}\b)(?i:{'|'.join(HUNDREDTHS)})(?=\.? .{{0,24}}(?i:[km]wh))"
+    r"|(?<!\d )\bkW\b"
     r"|(?i:(?:\b(?:in|units?|uom)\W{1,3}|[(\[])[km]w|(?:\b(?:in |(?:units?|uom)[^\w ]\W?)|[(\[])w)\b"
 )
 """A detached subunit, as in "ct brutto/kWh" but not "Tariff C", or a power that is stated as a unit."""
