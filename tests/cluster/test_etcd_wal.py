@@ -103,3 +103,16 @@ def test_last_required_entry_is_the_last_that_a_majority_must_have(tmp_path, rec
     reader = WalReader(tmp_path)
     reader.read_position()
     assert reader.last_required_entry == expected_entry
+
+
+def test_failed_listing_is_not_a_removed_segment(tmp_path, monkeypatch):
+    write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
+    reader = WalReader(tmp_path)
+    reader.read_position()
+    with monkeypatch.context() as patch:
+        patch.setattr("pathlib.Path.glob", lambda *_: iter([]))  # its result for a suppressed error
+        reader.read_position()
+    assert not reader.has_replaced_segment
+    (tmp_path / "member").rename(tmp_path / "moved")
+    reader.read_position()
+    assert reader.has_replaced_segment
