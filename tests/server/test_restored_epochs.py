@@ -399,3 +399,53 @@ def test_changes_under_a_replaced_server_key_survive_the_loss_of_their_directory
     restore_in_place(cluster, first_directory, "--replace-server-key", *create_copy_options(cluster))
     assert cluster.read_state()[0]["a"].is_revoked
     assert cluster.restore_backup(create_backup(cluster, "last"), operators=[])["skipped_receipts"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="abandon-1: a replay's time supersedes")
+def test_replayed_receipt_without_unix_time_hides_no_missed_change(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.run_command(*create_rotation())
+    downgrade_receipts(cluster)
+    cluster.run_command("agents", "rotate-key", "a", "--public-key", "19" * 32, operator=1)
+    delete_copies(cluster)
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
+    with pytest.raises(InputError, match="lacked it: the key of 'a'"):
+        cluster.restore_backup(cluster.create_backup("next"), "--receipts", report["directory"])
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="abandon-2: a replay changes head_index")
+def test_complete_chain_without_unix_times_is_restored(cluster):
+    backup_directory = cluster.create_backup()
+    for action in ("quarantine", "release"):
+        cluster.commit_version()
+        cluster.run_command("agents", action, "a")
+        cluster.restore_backup(backup_directory)
+    downgrade_receipts(cluster)
+    delete_copies(cluster)
+    expected_state = cluster.read_state()
+    cluster.restore_backup(cluster.create_backup("next"))
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="abandon-3: only the next epoch's bundle is read")
+def test_first_attempt_does_not_make_a_kept_receipt_unordered(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "quarantine", "a", operator=1)
+    downgrade_receipts(cluster)
+    attempt = cluster.restore_backup(backup_directory, operators=[])
+    report = cluster.restore_backup(backup_directory, operators=[1])
+    cluster.run_command("agents", "release", "a")
+    expected_state = cluster.read_state()
+    cluster.restore_backup(
+        backup_directory, "--receipts", attempt["directory"], "--receipts", report["directory"]
+    )
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="abandon-4: shares are not checked")
+def test_end_of_an_exclusion_in_an_abandoned_cluster_is_named(cluster, advance_clock):
+    set_rollout(cluster, 0, site="north")
+    command = ("rollout", "set", 1, "--label", "site=north")
+    backup_directory = run_abandoned_cluster(cluster, advance_clock, [command])
+    with pytest.raises(InputError, match="the end of the exclusion"):
+        cluster.restore_backup(backup_directory, operators=[1])
