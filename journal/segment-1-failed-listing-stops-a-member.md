@@ -4,8 +4,8 @@ Found by a model tester, as a regression of the fix of defect-2. With one of thr
 
 **Cause.** `Path.glob` suppresses such errors, and its empty result counted as a removed segment.
 
-**Fix.** A segment counts as removed only if `stat` does not find it. Another error only fails that poll.
+**Failed attempt.** Counting a segment as removed only if `stat` does not find it caused [listing-1](listing-1-unreadable-copy-keeps-voting.md), which is worse. The bug is open.
 
-**Cost.** Renaming the directory under a running etcd still stops the member, even if it is renamed back. A poll cannot tell that from a move.
+**Fix to try.** Stop etcd while the segment cannot be examined, and save a defect only if its inode later differs.
 
-**Test.** `test_failed_listing_is_not_a_removed_segment` in tests/cluster/test_etcd_wal.py
+**Test.** `test_failed_listing_is_not_a_removed_segment` in tests/cluster/test_etcd_wal.py is expected to fail.

@@ -105,6 +105,7 @@ def test_last_required_entry_is_the_last_that_a_majority_must_have(tmp_path, rec
     assert reader.last_required_entry == expected_entry
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="segment-1: glob suppresses errors")
 def test_failed_listing_is_not_a_removed_segment(tmp_path, monkeypatch):
     write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
     reader = WalReader(tmp_path)
@@ -114,5 +115,15 @@ def test_failed_listing_is_not_a_removed_segment(tmp_path, monkeypatch):
         reader.read_position()
     assert not reader.has_replaced_segment
     (tmp_path / "member").rename(tmp_path / "moved")
+    reader.read_position()
+    assert reader.has_replaced_segment
+
+
+def test_directory_that_became_a_file_is_a_removed_segment(tmp_path):
+    write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
+    reader = WalReader(tmp_path)
+    reader.read_position()
+    (tmp_path / "member").rename(tmp_path / "moved")
+    (tmp_path / "member").touch()
     reader.read_position()
     assert reader.has_replaced_segment

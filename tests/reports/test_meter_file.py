@@ -421,3 +421,9 @@ def test_only_a_stated_power_unit_makes_joined_tables_differ(read_text):
     with pytest.raises(InputError, match="differs from the first table's"):
         read_text(join_tables("Unit,KW"))
     assert read_text(join_tables("Solar 5 kW")).names == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="listing-2: KW may be a name")
+def test_any_power_in_a_title_needs_the_unit_of_the_rows(read_text):
+    with pytest.raises(InputError):
+        read_text("Usage in kWh\nUnit of measure,KW\n" + format_day("a,{},1", "meter,start,value"))

@@ -83,11 +83,7 @@ class WalReader:
     def read_position(self) -> LogPosition | None:
         """Return a position that is synced to disk, or None if there is no WAL."""
         segments = sorted(self._directory.glob("*.wal"))
-        if (segments[-1].name if segments else "") < self._segment_name:
-            try:
-                (self._directory / self._segment_name).stat()  # `glob` suppresses other errors too
-            except FileNotFoundError:
-                self.has_replaced_segment = True
+        self.has_replaced_segment |= (segments[-1].name if segments else "") < self._segment_name
         if not segments:
             return None
         inodes = {segment.name: segment.stat().st_ino for segment in segments[-2:]}

@@ -1,0 +1,9 @@
+# listing-1: A member whose WAL was replaced by an unreadable copy kept voting
+
+Found by a model tester, as a regression of an attempt at [segment-1](segment-1-failed-listing-stops-a-member.md). After a power cut, etcd's log lacked an acknowledged stop.
+
+**Cause.** EACCES or ENOTDIR ended every poll while etcd acknowledged writes.
+
+**Fix.** That attempt is undone.
+
+**Test.** `test_directory_that_became_a_file_is_a_removed_segment` in tests/cluster/test_etcd_wal.py
