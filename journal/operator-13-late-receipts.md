@@ -15,3 +15,8 @@ or drop the exclusion.
 **Test.** tests/server/test_receipts.py::test_receipt_that_an_earlier_restore_lacked_fails_the_restore
 
 **Cost.** For 0.6.0's receipts, which have no time, the check can name a quarantine that a receipt it was not given superseded.
+
+**Open again after a skip.** The first restore now fails and names the missing changes. If `--skip-failed-receipts` overrides that, the skip is recorded.
+The restore of a later backup then exits with 0 and lacks them, even with that operator's own directory (one run of the script with that option).
+The fix to try is to honour the record only for directories of copies, or for abandoned epochs.
+`test_skipped_change_is_named_if_its_operator_directory_is_passed_later` in tests/server/test_restored_epochs.py is expected to fail.

@@ -449,3 +449,16 @@ def test_end_of_an_exclusion_in_an_abandoned_cluster_is_named(cluster, advance_c
     backup_directory = run_abandoned_cluster(cluster, advance_clock, [command])
     with pytest.raises(InputError, match="the end of the exclusion"):
         cluster.restore_backup(backup_directory, operators=[1])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="operator-13: a skip is permanent")
+def test_skipped_change_is_named_if_its_operator_directory_is_passed_later(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    cluster.run_command(*create_rotation(), operator=2)
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
+    assert report["skipped_receipts"]
+    with pytest.raises(InputError, match="the key of 'a'"):
+        cluster.restore_backup(
+            cluster.create_backup("next"), "--receipts", report["directory"], operators=[0, 2]
+        )
