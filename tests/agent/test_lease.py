@@ -74,7 +74,8 @@ def test_offline_device_acts_until_its_lease_expires(device, restart_hours, expe
 
 @pytest.mark.parametrize("restart_hours", [1, 7])
 def test_restarts_do_not_shorten_the_lease_of_a_device_with_a_clock(device, restart_hours):
-    assert 94 <= count_offline_acting_hours(device, restart_hours, has_clock=True) < 96
+    """Only the first restart costs an hour."""
+    assert count_offline_acting_hours(device, restart_hours, has_clock=True) == 94
 
 
 @pytest.mark.parametrize("uptime_seconds", [29, 59, 1700, 5000])

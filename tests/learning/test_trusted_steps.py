@@ -76,7 +76,9 @@ def compute_shifted_range_error_ratio(round_count, seed=0):
     )
     for fleet in (federated, alone):
         fleet.train_policy(round_count, rotation_rounds=10)
-    return (1 - federated.evaluate_gain()) / (1 - alone.evaluate_gain())
+    learner_error = 1 - alone.evaluate_gain()
+    assert learner_error > 0
+    return (1 - federated.evaluate_gain()) / learner_error
 
 
 def test_fleet_corrects_shifted_ranges():

@@ -3,7 +3,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.environment import EnvironmentConfig, RewardConfig
 from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.synthetic.valve import ValveTask
@@ -11,7 +11,8 @@ from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks.registry import create_attacks
 from tests.envs.test_homes import TASK as HOMES_TASK
 
-TASK = create_task(EnvironmentConfig())
+TASK = create_task(EnvironmentConfig(reward=RewardConfig(peak_charge=0)))
+PEAK_CHARGE_TASK = create_task(EnvironmentConfig())
 MEMBERS = np.arange(200)
 
 
@@ -26,7 +27,9 @@ def collect_rewards(task, action, population="fleet"):
 
 
 @pytest.mark.parametrize("population", ["fleet", "simulator"])
-@pytest.mark.parametrize("task", [TASK, HOMES_TASK], ids=["buildings", "homes"])
+@pytest.mark.parametrize(
+    "task", [TASK, PEAK_CHARGE_TASK, HOMES_TASK], ids=["buildings", "peak_charge", "homes"]
+)
 def test_comfort_and_cost_terms_add_up_to_the_true_reward(task, population):
     cost, comfort = (
         collect_rewards(wrap_task(name, task), 0.6, population)
