@@ -423,7 +423,17 @@ def test_only_a_stated_power_unit_makes_joined_tables_differ(read_text):
     assert read_text(join_tables("Solar 5 kW")).names == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="listing-2: KW may be a name")
-def test_any_power_in_a_title_needs_the_unit_of_the_rows(read_text):
-    with pytest.raises(InputError):
-        read_text("Usage in kWh\nUnit of measure,KW\n" + format_day("a,{},1", "meter,start,value"))
+@pytest.mark.parametrize(
+    "line", ["Unit of measure,KW", "Unit of measure,MW", "Channel 1 kW", "Channel,W", "Measured: kilowatts"]
+)
+def test_any_power_in_a_title_needs_the_unit_of_the_rows(read_text, line):
+    text = f"Usage in kWh\n{line}\nmeter,start,value\na,2026-07-14 00:00,1\na,2026-07-14 00:30,2"
+    with pytest.raises(InputError, match="state the rows' unit"):
+        read_text(text)
+    assert read_text(text.replace("value", "kwh")).names == ["a"]
+
+
+@pytest.mark.parametrize("title", ["Values shown as KW", "Unit of measure,MW"])
+def test_power_in_capitals_makes_joined_tables_differ(read_text, title):
+    with pytest.raises(InputError, match="differs from the first table's"):
+        read_text(f"Values shown as kWh\n{format_day('a,{},1')}\n{title}\n{format_day('b,{},1')}")

@@ -11,8 +11,10 @@ _PER = r" ?(?:/|per\b|an?\b) ?"
 _FOREIGN_PER = r"(?:pro|pr\.?|par|por|je)"
 _PERIOD = (
     r"(?:day|week|fortnight|month|quarter|year|annum|bill|billing|d|wk|mo|mth|yr)\b"
-    r"(?=[^\w\n]*(?!20[1-9]\d\b)\d)"  # only an amount shows a standing charge
+    r"(?=[^\w\n]*(?!20[1-9]\d\b|\d\d?:\d\d)\d)"  # only an amount shows a standing charge
 )
+_POWER_NAME = r"(?:(k)ilo|(m)ega)?watt"
+_TAX_QUALIFIER = r" (?i:in[ck]l?|including|ex|ex[ck]l?|excluding|plus|brutto|netto|ttc|ht)\b"
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
 _SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
@@ -25,9 +27,11 @@ _UNIT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 _DOUBTFUL_PATTERN = re.compile(
-    rf"(?<![Pp]er )\b(?!(?<!\()[A-Z]{{1,2}}\b)(?i:{'|'.join(HUNDREDTHS)})(?=\.? .{{0,24}}(?i:[km]wh))"
+    rf"(?<![Pp]er )\b(?!(?<!\()[A-Z]{{1,2}}\b(?!{_TAX_QUALIFIER}))"
+    rf"(?i:{'|'.join(HUNDREDTHS)})(?=\.? .{{0,24}}(?i:[km]wh))"
     r"|(?<!\d )\bkW\b"
-    r"|(?i:(?:\b(?:in|units?|uom)\W{1,3}|[(\[])[km]w|(?:\b(?:in |(?:units?|uom)[^\w ]\W?)|[(\[])w)\b"
+    r"|(?i:(?:\b(?:in|as|units?|uom|measure)\W{1,3}|[(\[])[km]w"
+    r"|(?:\b(?:in |(?:units?|uom)[^\w ]\W?)|[(\[])w)\b"
 )
 """A detached subunit, as in "ct brutto/kWh" but not "Tariff C", or a power that is stated as a unit."""
 _EXPLICIT_PATTERN = re.compile(r"(?i)(?:/|per) ?[km]?wh$|^in (?:cents|pence)$")
@@ -59,7 +63,12 @@ def abbreviate_energy_units(text: str) -> str:
         r"\1\2wh",
         text,
     )
-    return re.sub(r"(?i)(?<=\bin )(?:(k)ilo|(m)ega)?watts\b", r"\1\2w", text)
+    return re.sub(rf"(?i)(?<=\bin ){_POWER_NAME}s\b", r"\1\2w", text)
+
+
+def abbreviate_meter_units(text: str) -> str:
+    """Also abbreviate the powers that may be names, such as "Watts"."""
+    return re.sub(rf"(?i)\b{_POWER_NAME}s?\b", r"\1\2w", abbreviate_energy_units(text))
 
 
 def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool:

@@ -9,7 +9,12 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.tables import Table
-from fleetgrad.config.title_units import HUNDREDTHS, abbreviate_energy_units, find_title_units
+from fleetgrad.config.title_units import (
+    HUNDREDTHS,
+    abbreviate_energy_units,
+    abbreviate_meter_units,
+    find_title_units,
+)
 
 Units = Mapping[str, tuple[str, float]]
 """The (dimension, factor) of each unit word. A value is multiplied by one factor per dimension."""
@@ -75,9 +80,14 @@ def read_unit_factors(
 ) -> FloatArray:
     """Return each row's factor. The (key, value) `setting`, title, header and `unit_columns` must agree."""
     header = table.headers[column]
-    phrases = find_title_units(table.title, is_price="currency" in dict(units.values()))
+    is_price = "currency" in dict(units.values())
+    phrases = find_title_units(table.title, is_price)
     title_words = _find_unit_words(" ".join(phrase for phrase in phrases if phrases[phrase]), units)
-    other_words = _find_unit_words(" ".join(phrase for phrase in phrases if not phrases[phrase]), units)
+    if is_price:
+        other_text = " ".join(phrase for phrase in phrases if not phrases[phrase])
+    else:  # any energy or power in the title may be the unit of the readings
+        other_text = abbreviate_meter_units(table.title)
+    other_words = _find_unit_words(other_text, units)
     column_words = _split_words(setting[1]) + _find_unit_words(header, units)
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)
