@@ -6,7 +6,9 @@ Found by a model tester, as a regression of the fix of [skew-4](skew-4-unknown-t
 
 **Fix.** Those phrases apply only directly after a label such as "Prices" or "Unit rates". Elsewhere they, and any "Wh", need the rows' own unit.
 
-**Still open.** As in 0.6.0, a note with "/kWh" and no number, such as "Levy (p/kWh) not included", applies if the file states no other unit. Unlike 0.6.0, that includes "mills" and "megawatt-hour". Requiring a known label there would refuse
+The same holds for the unit of a levy, surcharge or rebate whose line has no such label, and for one directly before "not included" or "excluded".
+
+**Still open.** As in 0.6.0, any other note with "/kWh" and no number, such as "Green premium (p/kWh) on request", applies if the file states no other unit. Unlike 0.6.0, that includes "mills" and "megawatt-hour". Requiring a known label there would refuse
 titles that 0.6.0 reads correctly, such as "RRP ($/MWh)". `test_note_in_a_title_does_not_scale_the_prices` in tests/known_issues/test_operator.py is expected to fail.
 
 **Test.** tests/config/test_title_units.py

@@ -52,7 +52,7 @@ def test_unknown_subunit_in_a_title_is_refused(tmp_path):
 @pytest.mark.xfail(strict=True, reason="latency-3: a title's only unit applies to the rows")
 def test_note_in_a_title_does_not_scale_the_prices(tmp_path):
     with pytest.raises(InputError):
-        read_price_factor(tmp_path, "Levy (p/kWh) not included")
+        read_price_factor(tmp_path, "Green premium (p/kWh) on request")
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="period-3: Ct may mean cents")

@@ -80,6 +80,8 @@ def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool
         or re.match(r"(?i)[(\[](?!.*wh)", phrase)  # "(cents)" can follow any charge
         or phrase.lower() in ("wh", "mwh")
         or re.search(r"(?i)\b(feed.?in|export (rate|tariff)s?)\b", prefix)
+        or re.match(rf"(?i)(?!.*\b({labels})\b).*\b(levy|levies|surcharges?|rebates?)\b", prefix)
+        or re.match(r"(?i)\W*(is |are )?(not included|excluded)\W*$", suffix)
         or (not phrase.lower().endswith("wh") and re.match(f"(?i){_OTHER_DENOMINATOR}", suffix))
     )
 
