@@ -151,9 +151,85 @@ def log_override_of_release_0_6_0(directory, plan, setpoints):
     """Log an override with (cooling, heating) `setpoints` at hour 0, whatever the mode of `plan` is."""
     create_controller(directory).choose_setpoint(None, plan, 0, Readings(23, math.nan, 0), 23)
     convert_to_release_0_6_0(directory)
-    document = FileStore(directory).read("day-0")
-    document["setpoints"][0], document["heating_setpoints"][0] = setpoints
-    FileStore(directory).write("day-0", document)
+    replace_logged_setpoints(directory, 0, 0, setpoints)
+
+
+def replace_logged_setpoints(directory, sequence, hour, setpoints):
+    document = FileStore(directory).read(f"day-{sequence}")
+    document["setpoints"][hour], document["heating_setpoints"][hour] = setpoints
+    FileStore(directory).write(f"day-{sequence}", document)
+
+
+def log_override_after_a_gap(directory, forecast, reading, setpoints):
+    """Log `setpoints` at hour 1 of day 40, which confirms the jump, in the format of release 0.6.0."""
+    controller = create_controller(directory)
+    choose_setpoints(controller, forecast, 0)
+    for hour in (0, 1):
+        controller.choose_setpoint(None, create_plan(forecast, 40), hour, Readings(23, reading, 0), 23)
+    convert_to_release_0_6_0(directory)
+    replace_logged_setpoints(directory, 1, 1, setpoints)
+
+
+@pytest.mark.parametrize(
+    ("forecast", "reading", "override", "setpoints", "expected"),
+    [
+        (26, 11, 22, (26, 22), (26, 22)),
+        (26, math.nan, 22, (26, 22), (26, 22)),
+        (5, 19, 27, (27, 22), (27, 22)),
+        (5, 19, 22, (22, 20), (22, 20)),
+        (5, 5, 26, (26, 22), (28, 26)),
+        (26, 11, 23, (26, 22), (23, 21)),
+    ],
+)
+def test_upgrade_keeps_only_an_unchanged_override_that_a_reading_selected_after_a_gap(
+    tmp_path, forecast, reading, override, setpoints, expected
+):
+    log_override_after_a_gap(tmp_path, forecast, reading, setpoints)
+    assert choose_setpoints(create_controller(tmp_path), forecast, 24 * 40 + 2, override) == expected
+
+
+@pytest.mark.parametrize(
+    ("outdoors", "switch", "override", "expected"),
+    [((-5, 32), "auto", 22, (26, 22)), ((32, -5), "auto", 26, (26, 22)), ((32, -5), "heat", 26, (28, 26))],
+)
+def test_upgrade_keeps_the_mode_from_the_off_position_until_the_switch_selects_one(
+    tmp_path, outdoors, switch, override, expected
+):
+    controller, held = create_controller(tmp_path), override if switch == "auto" else 22
+    choose_setpoints(controller, outdoors[0], 23, held, "off")
+    choose_setpoints(controller, outdoors[1], 24, held, switch)
+    choose_setpoints(controller, outdoors[1], 25, held)
+    convert_to_release_0_6_0(tmp_path)
+    replace_logged_setpoints(tmp_path, 1, 1, (26, 22))
+    assert choose_setpoints(create_controller(tmp_path), outdoors[1], 26, override) == expected
+
+
+@pytest.mark.parametrize(
+    ("outdoor", "overrides", "expected"), [(32, (12, 12), (26, 12)), (-5, (24, 26), (28, 26))]
+)
+def test_upgrade_keeps_the_mode_of_an_override_that_is_older_than_the_log(
+    tmp_path, monkeypatch, outdoor, overrides, expected
+):
+    monkeypatch.setattr(BuildingController, "_start_day", lambda *_: None)
+    controller = create_controller(tmp_path)
+    for day in range(30):
+        choose_setpoints(controller, outdoor if day else -5, 24 * day, overrides[0])
+    convert_to_release_0_6_0(tmp_path)
+    assert choose_setpoints(create_controller(tmp_path), outdoor, 24 * 30, overrides[1]) == expected
+
+
+@pytest.mark.parametrize(("outdoor", "setpoints"), [(32, (26, 23)), (-5, (23, 21))])
+def test_upgrade_keeps_the_only_mode_that_gives_the_logged_setpoints(tmp_path, outdoor, setpoints):
+    log_override_of_release_0_6_0(tmp_path, create_plan(outdoor), setpoints)
+    assert choose_setpoints(create_controller(tmp_path), outdoor, 1, 23) == setpoints
+
+
+def test_policy_setpoints_in_a_log_of_release_0_5_0_select_no_mode(tmp_path):
+    log_override_of_release_0_6_0(tmp_path, create_plan(32), (24, 22))
+    document = FileStore(tmp_path).read("day-0")
+    del document["is_policy"]
+    FileStore(tmp_path).write("day-0", document)
+    assert choose_setpoints(create_controller(tmp_path, own_setpoints=(20, 24)), 32, 1, 22) == (22, 20)
 
 
 @pytest.mark.parametrize("name", ["prices", "outdoor_temperatures"])

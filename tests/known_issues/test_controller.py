@@ -5,11 +5,17 @@ import datetime
 import numpy as np
 import pytest
 
+from fleetgrad.agent.building import Readings
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller, create_plan, run_day
-from tests.agent.test_controller_state import choose_setpoints, log_override_of_release_0_6_0
+from tests.agent.test_controller_state import (
+    choose_setpoints,
+    convert_to_release_0_6_0,
+    log_override_after_a_gap,
+    log_override_of_release_0_6_0,
+)
 from tests.agent.test_return_check import (
     EPISODE_COUNTS,
     OUTLIERS,
@@ -169,3 +175,24 @@ def test_ended_cost_rise_hides_no_harm_in_complete_episodes():
 def test_upgrade_keeps_an_override_from_before_the_plan_was_completed(tmp_path):
     log_override_of_release_0_6_0(tmp_path, create_plan(32), (26, 21))
     assert choose_setpoints(create_controller(tmp_path), 32, 1, 21) == (26, 21)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fork-1: the logged reading allows both modes")
+@pytest.mark.parametrize(
+    ("forecast", "reading", "overrides", "name"),
+    [(8, 13, (21, 26), "heating"), (26, 17, (27, 22), "cooling"), (32, np.nan, (27, 22), "cooling")],
+)
+def test_change_to_the_idle_setpoint_during_an_upgrade_keeps_the_mode_of_a_mild_or_missing_reading(
+    tmp_path, forecast, reading, overrides, name
+):
+    plan, readings = create_plan(forecast)._replace(prices=None), Readings(24, reading, 0)
+    create_controller(tmp_path).choose_setpoint(None, plan, 9, readings, overrides[0])
+    convert_to_release_0_6_0(tmp_path)
+    setpoints = create_controller(tmp_path).choose_setpoint(None, plan, 10, readings, overrides[1])
+    assert getattr(setpoints, name) == overrides[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fork-1: the logged reading allows both modes")
+def test_change_to_the_idle_setpoint_during_an_upgrade_keeps_the_mode_after_a_gap(tmp_path):
+    log_override_after_a_gap(tmp_path, 5, 13, (26, 22))
+    assert choose_setpoints(create_controller(tmp_path), 5, 24 * 40 + 2, 26) == (28, 26)

@@ -8,7 +8,6 @@ from typing import NamedTuple, get_args
 import numpy as np
 
 from fleetgrad.agent.building_log import DayLog
-from fleetgrad.agent.control_state import ControlState
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
@@ -159,7 +158,7 @@ class BuildingController:
         if math.isnan(readings.indoor_temperature + sum(ratios)) or (has_override and math.isnan(override)):
             faults.append(DeviceFault.INVALID_SENSOR)
 
-        state = self._state = self._state or ControlState.from_log(list(self._records), override)
+        state = self._state = self._state or self._records.infer_control_state(override, self._rules)
         today = undated_day = setpoints = self.acting_version = None
         is_free = math.isnan(override) and switch != "off"
         try:

@@ -9,10 +9,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
-from fleetgrad.agent.control_state import ControlState
+from fleetgrad.agent.control_state import ControlState, is_clock_jump
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.persistence import read_server_public_key
 from fleetgrad.agent.policy_sync import Policy
+from fleetgrad.agent.setpoints import SetpointRules
 from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.estimation.building_inputs import Readings
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
@@ -46,6 +47,8 @@ class DayLog:
         self._unsaved_documents: dict[str, Document] = {}
         self._legacy_checksums: dict[int, int] = {}
         """By sequence, of the days that a release up to 0.6.0 saved. It never updates `control-state`."""
+        self._unmarked_sequences: set[int] = set()
+        """Of the days that a release up to 0.5.0 saved, whose `is_policy` does not mark overrides."""
         names = map(_get_file_name, range(LOG_DAY_COUNT))
         records = filter(None, (self._read_document(name, self._decode_day) for name in names))
         self._records = sorted(records, key=lambda record: record.sequence)
@@ -63,7 +66,7 @@ class DayLog:
         A jump goes backwards, or further than the log is long. The call for the following hour confirms it.
         """
         latest = self._records[-1] if self._records else None
-        is_jump = latest and not 0 <= time - latest.latest_time <= LOG_DAY_COUNT * HOUR_COUNT
+        is_jump = latest and is_clock_jump(latest, time)
         if is_jump and time - 1 != state.unconfirmed_time:
             state.unconfirmed_time = time
             return None
@@ -108,6 +111,10 @@ class DayLog:
 
         return self._read_document("control-state", decode_state)
 
+    def infer_control_state(self, override: float, rules: SetpointRules) -> ControlState:
+        is_unmarked = self._records and self._records[-1].sequence in self._unmarked_sequences
+        return ControlState.from_log(self._records, override, None if is_unmarked else rules)
+
     def save_control_state(self, state: ControlState) -> None:
         document = state.to_document() | {"legacy_checksum": self._legacy_checksum}
         self._write_document("control-state", document)
@@ -140,7 +147,9 @@ class DayLog:
         record = DayRecord.from_document(document)
         has_unknown_mode = record.is_heating is None and not record.has_plan
         record.select_mode(self._nameplate, record.is_heating)
-        if has_unknown_mode and "is_policy" in document:  # release 0.6.0 ignored the forecast of such a day
+        if "is_policy" not in document:
+            self._unmarked_sequences.add(record.sequence)
+        elif has_unknown_mode:  # release 0.6.0 ignored the forecast of such a day
             record.is_heating = None
         if "is_heating_forecast" not in document:
             self._legacy_checksums[record.sequence] = zlib.crc32(json.dumps(document).encode())

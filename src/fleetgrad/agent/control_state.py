@@ -4,13 +4,13 @@ The controller saves it after every call, so a restart changes none of them.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from fleetgrad.agent.setpoints import Setpoints, Switch
+from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
 from fleetgrad.agent.store import Document
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_inputs import Readings, convert_number
@@ -77,36 +77,71 @@ def _get_setpoints(day: DayRecord, hour: int) -> FloatArray:
     return np.array([day.setpoints[hour], day.heating_setpoints[hour]])
 
 
-def _infer_modes(day: DayRecord, hour: int, previous_mode: bool | None) -> list[bool]:
+def _is_switch_off(day: DayRecord, hour: int) -> bool:
+    return bool((np.abs(_get_setpoints(day, hour)) == DISABLED_SETPOINT).all())
+
+
+def is_clock_jump(latest_day: DayRecord, time: int) -> bool:
+    """Return whether `time` is before the last logged hour, or over `LOG_DAY_COUNT` days after it."""
+    return not 0 <= time - latest_day.latest_time <= LOG_DAY_COUNT * HOUR_COUNT
+
+
+def _infer_measured_modes(day: DayRecord, hour: int) -> list[bool]:
+    """Return the values of `is_heating` that an outdoor reading within an hour of `hour` can select."""
+    difference = day.measured_outdoor_temperatures[hour] - _BALANCE_TEMPERATURE
+    return [bool(difference < 0)] if abs(difference) > _MAX_HOURLY_OUTDOOR_CHANGE else [True, False]
+
+
+def _infer_modes(day: DayRecord, hour: int, modes_by_sequence: Mapping[int, bool | None]) -> list[bool]:
     """Return the possible values of `is_heating` for an override at `hour`. The last one is the default.
 
     Without a plan, release 0.6.0 logs no mode. It uses the previous day's, or else the outdoor reading's.
     """
     if day.is_heating is not None:
         return [day.is_heating]
-    difference = day.measured_outdoor_temperatures[hour] - _BALANCE_TEMPERATURE
     if day.call_counts[hour]:  # a release after 0.6.0 logged it, and kept the mode in `control-state`
         modes = [True, False]
-    elif previous_mode is not None:
+    elif (previous_mode := modes_by_sequence.get(day.sequence - 1)) is not None:
         modes = [previous_mode]
-    elif abs(difference) > _MAX_HOURLY_OUTDOOR_CHANGE:
-        modes = [bool(difference < 0)]
     else:
-        modes = [True, False]
+        modes = _infer_measured_modes(day, hour)
     return modes if day.is_heating_forecast is None else [*modes, day.is_heating_forecast]
 
 
-def _infer_override(hours: Sequence[tuple[DayRecord, int]], temperature: float) -> Override | None:
+def _infer_unlogged_modes(
+    hours: Sequence[tuple[DayRecord, int]], start_index: int, modes_by_sequence: Mapping[int, bool | None]
+) -> list[bool]:
+    """Return the modes in which an override can have begun before `hours[start_index]` first logged it."""
+    if any(DISABLED_SETPOINT in np.abs(_get_setpoints(*item)) for item in hours[start_index:]):
+        return []  # the switch selected a mode since
+    if start_index == 0:  # a full log has overwritten its earlier days
+        return [True, False] if len(modes_by_sequence) == LOG_DAY_COUNT else []
+    (previous_day, previous_hour), (day, hour) = hours[start_index - 1 : start_index + 1]
+    modes = []
+    if day is not previous_day and is_clock_jump(previous_day, day.ordinal * HOUR_COUNT + hour):
+        modes += _infer_measured_modes(day, hour)  # release 0.6.0 uses the reading until it confirms a jump
+    if _is_switch_off(previous_day, previous_hour):
+        modes += _infer_modes(previous_day, previous_hour, modes_by_sequence)
+    return modes
+
+
+def _infer_override(
+    hours: Sequence[tuple[DayRecord, int]], temperature: float, rules: SetpointRules | None
+) -> Override | None:
     """Return the override of the last of the logged `hours`. `temperature` is the one that is held now."""
-    last_setpoints, modes = _get_setpoints(*hours[-1]), []
+    last_setpoints, modes, start_index = _get_setpoints(*hours[-1]), [], len(hours)
     modes_by_sequence = {day.sequence: day.is_heating for day, _ in hours}
     for day, hour in reversed(hours):
         if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
             break
-        modes += _infer_modes(day, hour, modes_by_sequence.get(day.sequence - 1))
-    if not modes or (np.abs(last_setpoints) == DISABLED_SETPOINT).all():
+        modes += _infer_modes(day, hour, modes_by_sequence)
+        start_index -= 1
+    if not modes or _is_switch_off(*hours[-1]):
         return None
-    is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), modes[-1])
+    default_mode, possible_modes = modes[-1], rules.find_override_modes(*last_setpoints) if rules else []
+    unlogged_modes = _infer_unlogged_modes(hours, start_index, modes_by_sequence)
+    modes += [mode for mode in possible_modes if len(possible_modes) == 1 or mode in unlogged_modes]
+    is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), default_mode)
     return Override(float(last_setpoints[int(is_heating)]), is_heating, is_inferred=True)
 
 
@@ -163,15 +198,18 @@ class ControlState:
         )
 
     @classmethod
-    def from_log(cls, records: Sequence[DayRecord], override: float) -> Self:
-        """Infer the state if its file is damaged or, up to release 0.6.0, absent."""
+    def from_log(cls, records: Sequence[DayRecord], override: float, rules: SetpointRules | None) -> Self:
+        """Infer the state if its file is damaged or, up to release 0.6.0, absent.
+
+        `rules` is None if the last record does not distinguish an override's setpoints from a policy's.
+        """
         hours = [(day, int(hour)) for day in records for hour in np.flatnonzero(np.isfinite(day.setpoints))]
         if not hours:
             return cls()
         day, hour = hours[-1]
         cooling, heating = (convert_number(value, *_SETPOINT_RANGE) for value in _get_setpoints(day, hour))
         can_heat = bool(day.heating_setpoints[hour] != -DISABLED_SETPOINT)
-        last_call = CallResult(cooling, heating, can_heat, _infer_override(hours, override))
+        last_call = CallResult(cooling, heating, can_heat, _infer_override(hours, override, rules))
         state = cls(day.latest_time, hour, last_call=last_call, has_date=True)
         state.outdoor_temperatures[:] = day.measured_outdoor_temperatures
         if day.is_heating_forecast is not None:

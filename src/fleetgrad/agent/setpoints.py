@@ -112,6 +112,18 @@ class SetpointRules:
             return Setpoints(max(cooling, temperature + 2 * MIN_DEADBAND), temperature, "occupant")
         return Setpoints(temperature, min(heating, temperature - 2 * MIN_DEADBAND), "occupant")
 
+    def find_override_modes(self, cooling: float, heating: float) -> list[bool]:
+        """Return each value of `is_heating` in which an override can have these setpoints.
+
+        The interlock only moves the other mode's setpoint further from the override.
+        """
+        modes = []
+        for is_heating, temperature in ((True, heating), (False, cooling)):
+            min_cooling, max_heating, _ = self.convert_override(temperature, is_heating)
+            if max_heating is not None and cooling >= min_cooling and heating <= max_heating:
+                modes.append(is_heating)
+        return modes
+
     def apply_interlock(
         self, setpoints: Setpoints, is_heating: bool, indoor_temperature: float, previous: tuple[float, float]
     ) -> Setpoints:
