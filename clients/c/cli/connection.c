@@ -14,6 +14,8 @@ enum {
     MIN_RETRY_MILLISECONDS = 1000,
     MAX_BACKOFF_MILLISECONDS = 240000,
     MAX_POLL_MILLISECONDS = 60000,
+    /* The part of `timeout_seconds` that wait_for_last_reply leaves for writing the result. */
+    EXIT_MARGIN_MILLISECONDS = 1000,
     /* A fetch that ends this soon after a stop prints only its result. */
     FETCH_STOP_DELAY_MILLISECONDS = 10000,
     /* After this many new cookies in one exchange, the address is assumed to change with every request. */
@@ -139,6 +141,7 @@ static void send_request(udp_connection *connection, fg_request *request) {
 
     sent_request *sent = &connection->in_flight[connection->sent_count++ % MAX_IN_FLIGHT_COUNT];
     randombytes_buf(sent->nonce, FG_NONCE_SIZE);
+    sent->counter = request->counter;
     sent->send_time = get_monotonic_milliseconds();
     sent->has_fetch = request->fetch.part_count;
     sent->has_report = request->has_report;
@@ -228,6 +231,8 @@ static const sent_request *receive_reply(udp_connection *connection, int64_t end
             if (connection->sockets[index].revents &&
                 (sent = read_reply(connection, connection->sockets[index].fd, reply))) {
                 update_lease(connection, sent, reply);
+                if (reply->refusal_reason == FG_SERVED && sent->counter > connection->highest_served_counter)
+                    connection->highest_served_counter = sent->counter;
                 if (sent->is_cancelled)
                     continue;
                 connection->reply_family = index ? AF_INET6 : AF_INET;
@@ -236,6 +241,22 @@ static const sent_request *receive_reply(udp_connection *connection, int64_t end
             }
     }
     return NULL;
+}
+
+void wait_for_last_reply(udp_connection *connection) {
+    if (!connection->sent_count)
+        return;
+    const sent_request *last = &connection->in_flight[(connection->sent_count - 1) % MAX_IN_FLIGHT_COUNT];
+    int64_t deadline = connection->deadline, stop_time = connection->lease.stop_time;
+    int64_t end_time = last->send_time + MIN_RETRY_MILLISECONDS + 2 * connection->round_trip_milliseconds;
+    if (end_time > deadline - EXIT_MARGIN_MILLISECONDS)
+        end_time = deadline - EXIT_MARGIN_MILLISECONDS;
+    connection->deadline = INT64_MAX; /* A pause of the process must not discard a complete result. */
+    fg_reply reply;
+    while (connection->highest_served_counter < last->counter && connection->lease.stop_time == stop_time)
+        if (!receive_reply(connection, end_time, &reply))
+            break;
+    connection->deadline = deadline;
 }
 
 void sleep_milliseconds(udp_connection *connection, int64_t milliseconds) {

@@ -12,6 +12,7 @@ enum {
 
 typedef struct {
     uint8_t nonce[FG_NONCE_SIZE];
+    uint32_t counter;
     int64_t send_time;
     bool has_fetch, has_report, is_cancelled;
 } sent_request;
@@ -34,6 +35,7 @@ typedef struct {
     int reply_family;         /* Of the last reply, or AF_UNSPEC. */
     bool is_silent;           /* Nothing has arrived since the last request. */
     size_t failover_count, sent_count;
+    uint32_t highest_served_counter; /* Of the requests with a reply other than a refusal. */
     sent_request in_flight[MAX_IN_FLIGHT_COUNT];
     const char *last_failure;
     uint8_t reply_plaintext[FG_MAX_REPLY_SIZE];
@@ -53,6 +55,10 @@ void cancel_requests(udp_connection *connection);
 /* Fills in the header of `request`, and sends it until `handle_reply` returns true. */
 void exchange_request(udp_connection *connection, fg_request *request, reply_handler *handle_reply,
                       void *context);
+
+/* The cluster counts its reply to the highest counter as delivered. Waits for that reply, a stop, or the
+ * last request's timeout. It sends nothing, and returns before `timeout_seconds` expire. */
+void wait_for_last_reply(udp_connection *connection);
 
 /* Cancels all requests, and waits. */
 void sleep_milliseconds(udp_connection *connection, int64_t milliseconds);

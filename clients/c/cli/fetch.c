@@ -111,6 +111,8 @@ fetch_result fetch_policy(udp_connection *connection) {
         size_t part_count = update_policy(connection);
         if (part_count > result.part_count)
             result.part_count = part_count;
+        if (fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds()))
+            wait_for_last_reply(connection);
         /* After a reply with ROLLED_BACK, the download is only a base: its target may be rolled back. */
         if (connection->rollback_reply_count == rollback_reply_count) {
             bool has_lease = fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds());

@@ -158,6 +158,7 @@ fg_outcome_code submit_gradient(udp_connection *connection, const float *gradien
         session->outcome = (fg_outcome){.code = FG_OUTCOME_UNKNOWN};
         wait_for_outcome(connection);
     }
+    wait_for_last_reply(connection);
     print_outcome(&session->outcome, base_version);
     return session->outcome.code;
 }
