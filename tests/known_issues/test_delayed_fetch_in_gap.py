@@ -25,24 +25,17 @@ def replica(tmp_path, monkeypatch):
     return replica
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="counter-1: an upper bound sets the activity")
-def test_device_that_fetched_the_rollback_has_its_reported_activity(replica):
-    answer_fetch(replica, 500)
-    commit_command(replica, "rollback")
-    answer_fetch(replica, 1, activity=DeviceActivity.LATEST_VERSION)
-    assert replica.summarize_devices().online_activity_counts == {"latest_version": 1}
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="counter-2: a sent reply counts as read")
 def test_retry_in_flight_at_a_stop_hides_no_device(replica):
     answer_fetch(replica, 1)
     commit_command(replica, "stop")
-    answer_fetch(replica, 2, delay_seconds=5)  # `fetch` exits after the first reply
+    answer_fetch(replica, 2, delay_seconds=5)  # the `fetch` of release 0.6.0 exits after the first reply
     assert replica.count_devices() == (1, 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="counter-3: the last answer sets the activity")
-def test_delayed_request_replaces_no_newer_fault(replica):
-    answer_fetch(replica, 2, activity=DeviceActivity.FAULTY)
+def test_delayed_request_replaces_no_newer_activity(replica):
+    commit_command(replica, "stop")
+    answer_fetch(replica, 2)
     answer_fetch(replica, 1, activity=DeviceActivity.LATEST_VERSION)
-    assert replica.summarize_devices().activity_counts == {"faulty": 1}
+    assert replica.summarize_devices().activity_counts == {"off": 1}

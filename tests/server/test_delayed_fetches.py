@@ -6,7 +6,16 @@ import math
 import pytest
 
 from fleetgrad.coordinator.entries import Enrolment, Revocation
-from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceReport, Fetch
+from fleetgrad.protocol.messages import (
+    LEASE_SECONDS,
+    NO_SETTINGS_DIGEST,
+    DeviceActivity,
+    DeviceFault,
+    DeviceReport,
+    Fetch,
+)
+from fleetgrad.server.admin.documents import DeviceRecord
+from fleetgrad.server.admin.monitoring.rollout_summary import classify_device, summarize_rollout
 from fleetgrad.server.gateway.peer_api import (
     MAX_REQUEST_DELAY_SECONDS,
     REPORT_RECORD,
@@ -17,6 +26,11 @@ from tests.server.test_missing_reports import Replica
 from tests.server.test_monitoring_counts import commit_rollback
 
 EXPECTED_COUNTS = {"stop": (1, 0), "revoke": (1, 0), "rollback": (0, 1)}
+FAULTY_REPORT = {
+    "activity": DeviceActivity.FAULTY,
+    "fault": DeviceFault.STUCK_SENSOR,
+    "settings_digest": NO_SETTINGS_DIGEST,
+}
 
 
 @pytest.fixture
@@ -26,11 +40,11 @@ def replica(tmp_path, monkeypatch):
     return replica
 
 
-def answer_fetch(replica, counter, delay_seconds=1, activity=DeviceActivity.OFF):
+def answer_fetch(replica, counter, delay_seconds=1, activity=DeviceActivity.OFF, **fields):
     replica.coordinator.now += delay_seconds
     client = replica.coordinator.clients[0]
     client.counter = counter - 1
-    client.request(fetch=Fetch(0), report=DeviceReport(activity, (0, 6, 0)))
+    client.request(fetch=Fetch(0), report=DeviceReport(activity, (0, 6, 0)), **fields)
 
 
 def commit_command(replica, command):
@@ -47,12 +61,12 @@ def restart_worker(replica):
     replica.start_worker()
 
 
-def answer_at_new_worker(replica, counter, delay_seconds=1, is_release_0_6_0=False):
+def answer_at_new_worker(replica, counter, delay_seconds=1, is_release_0_6_0=False, **fields):
     """Return the arguments of `add_records` for a worker that answered only this fetch."""
     original = replica.worker, replica.coordinator.gateways[0]
     replica.coordinator.now += delay_seconds
     replica.start_worker()
-    answer_fetch(replica, counter, 0)
+    answer_fetch(replica, counter, 0, **fields)
     data = replica.worker.create_batch(0, math.inf, "")
     if is_release_0_6_0:
         data = convert_records(replica.worker.list_records(math.inf), REPORT_RECORD).tobytes()
@@ -168,3 +182,54 @@ def test_lower_counter_after_hours_is_a_delayed_fetch_only_at_a_paused_worker(re
     assert replica.count_devices() == (EXPECTED_COUNTS[command] if is_paused else (0, 0))
     answer_fetch(replica, 2, 300)
     assert replica.count_devices() == (0, 0)
+
+
+@pytest.mark.parametrize("activity", [DeviceActivity.LATEST_VERSION, DeviceActivity.FAULTY])
+@pytest.mark.parametrize("event", ["counter_restart", "upgrade", "fetch_after_upgrade"])
+def test_device_that_fetched_the_rollback_has_its_reported_activity(replica, event, activity):
+    answer_fetch(replica, 500)
+    commit_command(replica, "rollback")
+    if event == "counter_restart":
+        restart_worker(replica)
+        answer_fetch(replica, 1, activity=activity)
+    else:
+        replica.reports.add_records(*answer_at_new_worker(replica, 501, 5, True, activity=activity))
+    if event == "fetch_after_upgrade":
+        answer_fetch(replica, 502, activity=activity)
+    summary, expected_counts = replica.summarize_devices(), {activity.name.lower(): 1}
+    assert summary.activity_counts == summary.online_activity_counts == expected_counts
+    assert summary.rolled_back_count == 1
+    bounds = replica.history.update_bounds(replica.coordinator.archive, [], replica.coordinator.now)
+    (device,) = replica.reports.add_reports([DeviceRecord("device-0", 1, False, {}, "")], 1, bounds)
+    rollout = replica.coordinator.state.rollout
+    assert summarize_rollout(rollout, {classify_device(rollout, device): 1}) == summary
+
+
+@pytest.mark.parametrize("is_same_worker", [False, True])
+def test_delayed_request_replaces_no_newer_fault(replica, is_same_worker):
+    answer_fetch(replica, 2, **FAULTY_REPORT)
+    expected_faults = {1: ("stuck_sensor", pytest.approx(replica.coordinator.now, abs=0.01))}
+    if is_same_worker:
+        answer_fetch(replica, 1, 9, DeviceActivity.LATEST_VERSION)
+    else:
+        replica.reports.add_records(*answer_at_new_worker(replica, 1, 9))
+    assert replica.summarize_devices().activity_counts == {"faulty": 1}
+    assert (replica.reports.list_faults(), replica.reports.list_faults(5)) == (expected_faults, {})
+    answer_fetch(replica, 3)
+    assert (replica.summarize_devices().activity_counts, replica.reports.list_faults()) == ({"off": 1}, {})
+
+
+@pytest.mark.parametrize(
+    ("counter", "delay_seconds", "is_release_0_6_0"),
+    [
+        (500, 1, (False, False)),
+        (1, MAX_REQUEST_DELAY_SECONDS + 1, (False, False)),
+        (501, 1, (True, False)),
+        (501, 1, (False, True)),
+    ],
+)
+def test_fetch_that_is_not_known_as_older_clears_a_fault(replica, counter, delay_seconds, is_release_0_6_0):
+    replica.reports.add_records(*answer_at_new_worker(replica, 500, 1, is_release_0_6_0[0], **FAULTY_REPORT))
+    replica.set_rollout(1.0)
+    replica.reports.add_records(*answer_at_new_worker(replica, counter, delay_seconds, is_release_0_6_0[1]))
+    assert (replica.summarize_devices().activity_counts, replica.reports.list_faults()) == ({"off": 1}, {})

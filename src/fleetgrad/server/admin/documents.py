@@ -92,10 +92,12 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     last_fetch_time: str | None = None
     is_online: bool = False
     lacks_rollback: bool = False
-    """True if the last rollback followed that fetch. `activity` is then never `latest_version`."""
+    """True if the last rollback followed that fetch, whose `latest_version` then becomes `older_version`."""
     is_permitted: bool = False
     """True if the reply to that fetch permitted the device to act, and its lease has not expired.
     This and `lacks_rollback` are also True if they could be for a fetch whose report is missing."""
+    is_rollback_unconfirmed: bool = False
+    """True if `lacks_rollback` is set only because that fetch may have been delayed."""
 
 
 class DeviceCounts(msgspec.Struct, kw_only=True):

@@ -98,12 +98,17 @@ def _create_rows(records: Records, unix_time: float, dtype: np.dtype[np.void]) -
     return rows
 
 
-def _precedes_entry(rows: Records, index: int | IntArray, unix_time: float | FloatArray) -> BoolArray:
+def _precedes_entry(
+    rows: Records,
+    index: int | IntArray,
+    unix_time: float | FloatArray,
+    max_delay_seconds: float = MAX_REQUEST_DELAY_SECONDS,
+) -> BoolArray:
     """Clocks differ, so times are compared only for a row without a `log_index`, such as an absent one.
 
     It has no counter either, so its request may have been delayed. `unix_time` is 0 if there is no entry.
     """
-    max_reply_time = np.where(unix_time, unix_time + MAX_REQUEST_DELAY_SECONDS, 0.0)
+    max_reply_time = np.where(unix_time, unix_time + max_delay_seconds, 0.0)
     return np.where(rows["log_index"], rows["log_index"] < index, rows["unix_time"] < max_reply_time)
 
 
@@ -279,16 +284,23 @@ class DeviceReports:
         finally:
             self.save_rows()
 
+    def _has_higher_counter(self, earlier_rows: Records) -> BoolArray:
+        """Compare each row with its device's last one. The reports of release 0.6.0 have no counter."""
+        last_counters = self._rows["counter"][earlier_rows["agent_index"]]
+        return np.asarray((earlier_rows["counter"] > last_counters) & (last_counters > 0))
+
     def read_rows(
         self, agent_indexes: IntArray, time_scale: float, bounds: LeaseBounds
-    ) -> tuple[Records, BoolArray, BoolArray, BoolArray]:
-        """Return (reports, is_online, lacks_rollback, is_permitted). A device is off after its lease.
+    ) -> tuple[Records, BoolArray, BoolArray, BoolArray, BoolArray]:
+        """Return (reports, is_online, lacks_rollback, is_permitted, is_rollback_unconfirmed).
 
-        A device also counts as permitted if it may have got a permission whose report is missing.
+        A device is off after its lease. It also counts as permitted if it may have got a permission whose
+        report is missing.
         """
         with self._rows_lock:
             rows = _extend_array(self._rows, int(agent_indexes.max(initial=0)) + 1)[agent_indexes]
             earlier_rows = self._earlier_rows.copy()
+            has_higher_counter = self._has_higher_counter(earlier_rows)
         is_online, *flags = self._classify_rows(rows, agent_indexes, time_scale, bounds)
         earlier_indexes = earlier_rows["agent_index"]
         _, *earlier_flags = self._classify_rows(earlier_rows, earlier_indexes, time_scale, bounds)
@@ -296,10 +308,14 @@ class DeviceReports:
             flag | np.isin(agent_indexes, earlier_indexes[earlier_flag])
             for flag, earlier_flag in zip(flags, earlier_flags, strict=True)
         )
-        rows["activity"][lacks_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
+        is_faulty = has_higher_counter & (earlier_rows["activity"] == DeviceActivity.FAULTY)
+        rows["activity"][np.isin(agent_indexes, earlier_indexes[is_faulty])] = DeviceActivity.FAULTY
+        precedes_rollback = _precedes_entry(rows, bounds.rollback_index, bounds.rollback_time, 0.0)
+        rows["activity"][precedes_rollback & (rows["activity"] == DeviceActivity.LATEST_VERSION)] = (
             DeviceActivity.OLDER_VERSION
         )
-        return rows, is_online, lacks_rollback, is_permitted
+        is_rollback_unconfirmed = lacks_rollback & ~precedes_rollback & (rows["unix_time"] > 0)
+        return rows, is_online, lacks_rollback, is_permitted, is_rollback_unconfirmed
 
     def _classify_rows(
         self, rows: Records, agent_indexes: IntArray, time_scale: float, bounds: LeaseBounds
@@ -341,21 +357,31 @@ class DeviceReports:
                 is_online=is_online,
                 lacks_rollback=lacks_rollback,
                 is_permitted=is_permitted,
+                is_rollback_unconfirmed=is_rollback_unconfirmed,
             )
             if unix_time
             else msgspec.structs.replace(device, lacks_rollback=lacks_rollback, is_permitted=is_permitted)
-            for device, (unix_time, release, activity, *_), is_online, lacks_rollback, is_permitted in zip(
+            for device, row, is_online, lacks_rollback, is_permitted, is_rollback_unconfirmed in zip(
                 devices, *columns, strict=True
             )
+            for unix_time, release, activity, *_ in [row]
         ]
 
     def list_faults(self, max_age_seconds: float = math.inf) -> dict[int, ReportedFault]:
-        """Return, by agent index, the devices whose newest report is a fault within `max_age_seconds`."""
-        is_recent = self._rows["unix_time"] >= time.time() - max_age_seconds
+        """Return, by agent index, the devices whose newest report is a fault within `max_age_seconds`.
+
+        Both the last answered report and one with a higher counter may be the newest.
+        """
+        min_time = time.time() - max_age_seconds
+        with self._rows_lock:
+            earlier_rows = self._earlier_rows[self._has_higher_counter(self._earlier_rows)]
+            rows = [(int(row["agent_index"]), row) for row in earlier_rows]
+            indexes = np.flatnonzero(self._rows["fault"])
+            rows += zip(indexes.tolist(), self._rows[indexes], strict=True)
         return {
             index: ReportedFault(DeviceFault(row["fault"]).name.lower(), float(row["unix_time"]))
-            for index in np.flatnonzero(is_recent & (self._rows["fault"] > 0)).tolist()
-            for row in [self._rows[index]]
+            for index, row in rows
+            if row["fault"] and row["unix_time"] >= min_time
         }
 
     def list_online(self, enrolled_count: int, time_scale: float) -> list[int]:

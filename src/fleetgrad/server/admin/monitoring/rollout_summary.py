@@ -40,6 +40,7 @@ class DeviceKind(NamedTuple):
     is_online: bool
     lacks_rollback: bool = False
     is_permitted: bool = False
+    is_rollback_unconfirmed: bool = False
     is_revoked: bool = False
 
     @property
@@ -69,6 +70,7 @@ def classify_device(rollout: Rollout | None, device: documents.DeviceRecord) -> 
         device.is_online,
         device.lacks_rollback,
         device.is_permitted,
+        device.is_rollback_unconfirmed,
         device.is_revoked,
     )
 
@@ -76,7 +78,8 @@ def classify_device(rollout: Rollout | None, device: documents.DeviceRecord) -> 
 def _add_devices(counts: documents.DeviceCounts, kind: DeviceKind, device_count: int) -> None:
     counts.device_count += device_count * (not kind.is_revoked)
     counts.acting_count += device_count * kind.may_act
-    is_current = kind.is_online and not (kind.lacks_rollback or kind.is_revoked)
+    precedes_rollback = kind.lacks_rollback and not kind.is_rollback_unconfirmed
+    is_current = kind.is_online and not (precedes_rollback or kind.is_revoked)
     for activity_counts in (counts.activity_counts, counts.online_activity_counts)[: 1 + is_current]:
         activity_counts[kind.activity] = activity_counts.get(kind.activity, 0) + device_count
 
@@ -148,7 +151,7 @@ class RolloutCensus:
         agent_indexes, label_indexes, is_in_rollout, is_revoked = self._devices.T
         rows, *flags = self._reports.read_rows(agent_indexes, time_scale, bounds)
         columns = (label_indexes, is_in_rollout, rows["release"], rows["activity"], *flags, is_revoked)
-        shape = (len(self._label_sets) + 1, 2, 2**24, len(DeviceActivity), 2, 2, 2, 2)
+        shape = (len(self._label_sets) + 1, 2, 2**24, len(DeviceActivity), 2, 2, 2, 2, 2)
         keys, counts = np.unique(np.ravel_multi_index(columns, shape), return_counts=True)
         device_counts = Counter[DeviceKind]()
         for fields, count in zip(
