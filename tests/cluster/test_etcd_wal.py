@@ -1,6 +1,10 @@
 """The write-ahead log reader on constructed segments. The cluster tests run it on real ones."""
 
+import errno
+import os
+import shutil
 import struct
+from unittest.mock import Mock
 
 import google_crc32c
 import pytest
@@ -105,25 +109,42 @@ def test_last_required_entry_is_the_last_that_a_majority_must_have(tmp_path, rec
     assert reader.last_required_entry == expected_entry
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="segment-1: glob suppresses errors")
-def test_failed_listing_is_not_a_removed_segment(tmp_path, monkeypatch):
+def fail_listings(monkeypatch, error_number):
+    for name in ("listdir", "scandir"):
+        monkeypatch.setattr(os, name, Mock(side_effect=OSError(error_number, "listing failed")))
+
+
+@pytest.fixture
+def reader(tmp_path):
     write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
     reader = WalReader(tmp_path)
     reader.read_position()
+    return reader
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO, errno.EMFILE])
+def test_failed_listing_is_not_a_removed_segment(reader, monkeypatch, error_number):
     with monkeypatch.context() as patch:
-        patch.setattr("pathlib.Path.glob", lambda *_: iter([]))  # its result for a suppressed error
-        reader.read_position()
-    assert not reader.has_replaced_segment
-    (tmp_path / "member").rename(tmp_path / "moved")
-    reader.read_position()
-    assert reader.has_replaced_segment
+        fail_listings(patch, error_number)
+        with pytest.raises(OSError, match="listing failed"):
+            reader.read_position()
+        assert reader.verify_segments()
+    assert reader.read_position().last_entry == (2, 300)
 
 
-def test_directory_that_became_a_file_is_a_removed_segment(tmp_path):
-    write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
-    reader = WalReader(tmp_path)
-    reader.read_position()
+def test_segment_is_not_verified_while_its_directory_is_a_file(reader, tmp_path):
     (tmp_path / "member").rename(tmp_path / "moved")
     (tmp_path / "member").touch()
-    reader.read_position()
-    assert reader.has_replaced_segment
+    with pytest.raises(OSError, match="is missing"):
+        reader.read_position()
+    assert not reader.verify_segments()
+    (tmp_path / "member").unlink()
+    (tmp_path / "moved").rename(tmp_path / "member")
+    assert reader.verify_segments()
+
+
+def test_recreated_segment_is_not_verified(reader, tmp_path):
+    """ext4 reuses the inode number of a deleted file that nobody has open."""
+    shutil.rmtree(tmp_path / "member")
+    write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
+    assert not reader.verify_segments()

@@ -1,10 +1,22 @@
 """etcd keeps writing to a file that was replaced, so the copy lacks acknowledged entries."""
 
+import contextlib
+import errno
 import shutil
 
 import pytest
 
+from fleetgrad.server.supervisor.reports import EtcdRole
 from fleetgrad.storage.etcd_wal import WalReader
+from tests.cluster.test_etcd_wal import (
+    create_entry,
+    create_state,
+    encode_segment,
+    fail_listings,
+    write_segment,
+)
+from tests.cluster.test_recovery import A, B, C, assert_waits_without_voting
+from tests.cluster.test_supervisor_decisions import MockReplica, create_peer_report
 
 
 @pytest.mark.cluster
@@ -21,6 +33,64 @@ def test_member_whose_wal_is_replaced_while_it_runs_stops_voting(cluster):
     cluster.assert_recovered()
 
 
+@pytest.mark.cluster
+@pytest.mark.fault
+@pytest.mark.parametrize("repair", ["original", "copy", "copy and restart", "none"])
+def test_member_whose_wal_is_moved_resumes_only_with_the_original(cluster, tmp_path, repair):
+    cluster.assert_recovered()
+    cluster.kill_replicas(C)
+    wal_path = cluster.configs[A].etcd_path / "member" / "wal"
+    original_path = wal_path.rename(tmp_path / "original")
+    assert_waits_without_voting(cluster, A, "must form a quorum")
+    if repair == "original":
+        original_path.rename(wal_path)
+        cluster.commit_entries(1, [A], timeout_seconds=30)
+    elif repair != "none":
+        if repair == "copy and restart":
+            cluster.kill_replicas(A)
+        shutil.copytree(original_path, tmp_path / "copy").rename(wal_path)
+        if repair == "copy and restart":
+            cluster.start_replica(A)
+        assert_waits_without_voting(cluster, A, "was replaced while etcd ran")
+    cluster.start_replica(C)
+    cluster.assert_recovered()
+
+
+def create_replica_with_wal(monkeypatch, data_path):
+    replica = MockReplica(monkeypatch, data_path)
+    write_segment(data_path / "etcd", 0, encode_segment(create_entry(2, 10), create_state(2, 10)))
+    monkeypatch.setattr("fleetgrad.server.supervisor.etcd_member.WalReader", WalReader)
+    replica.member._wal = WalReader(data_path / "etcd")
+    replica.member._wal.read_position()
+    return replica
+
+
+def test_member_stops_if_the_replacement_of_its_segment_cannot_be_read(monkeypatch, tmp_path):
+    replica = create_replica_with_wal(monkeypatch, tmp_path)
+    (segment_path,) = tmp_path.glob("etcd/member/wal/*.wal")
+    segment_path.unlink()
+    segment_path.mkdir()  # File modes do not apply to root.
+    with pytest.raises(OSError, match=segment_path.name):
+        replica.run_steps(1)
+    replica.process.stop.assert_called_once()
+    assert "was replaced" in replica.member.report.marker.defect
+    assert "was replaced" in replica.member._markers.load_marker().defect
+
+
+def test_unlistable_wal_of_a_stopped_member_is_a_defect_only_if_it_can_recover(monkeypatch, tmp_path):
+    replica = create_replica_with_wal(monkeypatch, tmp_path)
+    replica.process.is_running = replica.process.may_start = False
+    replica.peers = [create_peer_report(B, EtcdRole.DISCONNECTED, 10)]
+    with monkeypatch.context() as patch:
+        fail_listings(patch, errno.EACCES)
+        with pytest.raises(OSError, match="listing failed"):
+            replica.run_steps(1)
+        assert not replica.member.report.marker.defect
+        replica.peers.append(create_peer_report(C, EtcdRole.DISCONNECTED, 10))
+        replica.run_steps(1)
+    assert replica.member.report.marker.defect
+
+
 @pytest.mark.parametrize(("removed_indexes", "expected"), [([0, 1], True), ([1], True), ([0], False)])
 def test_removal_of_the_last_segment_is_detected_but_a_purge_is_not(tmp_path, removed_indexes, expected):
     reader = WalReader(tmp_path)
@@ -32,5 +102,6 @@ def test_removal_of_the_last_segment_is_detected_but_a_purge_is_not(tmp_path, re
     assert not reader.has_replaced_segment
     for index in removed_indexes:
         (wal_directory / f"{index}.wal").unlink()
-    reader.read_position()
-    assert reader.has_replaced_segment == expected
+    with pytest.raises(OSError, match="is missing") if expected else contextlib.nullcontext():
+        reader.read_position()
+    assert reader.verify_segments() != expected

@@ -46,6 +46,7 @@ class MockReplica:
             "CpuWaitMeter": lambda: Mock(measure_wait_seconds=lambda _: 0),
             "NonVoterDetector": lambda *_: Mock(detect_non_voter=AsyncMock(return_value=False)),
             "fetch_timed_reports": AsyncMock(side_effect=lambda *_: [(peer, 0.01) for peer in self.peers]),
+            "fetch_replica_reports": AsyncMock(side_effect=lambda *_: self.peers),
             "count_received_bytes": lambda *_: {},
             "list_outbound_inodes": lambda *_: set(),
             "set_connection_timeouts": Mock(),

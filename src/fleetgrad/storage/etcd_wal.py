@@ -8,7 +8,8 @@ An unreadable record is invalid too.
 
 import errno
 import os
-from collections.abc import Iterator
+import weakref
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -54,6 +55,19 @@ class LogPosition(msgspec.Struct, frozen=True):
     """(term, index). Raft elects only a member whose pair is the highest of a majority."""
 
 
+class WalListingError(OSError):
+    """The WAL's directory is damaged, or its permissions deny a listing."""
+
+
+def _update_descriptors(descriptors: dict[Path, int], paths: Sequence[Path]) -> None:
+    """Open the `paths` that `descriptors` lacks, and close all others."""
+    for path in paths:
+        if path not in descriptors:
+            descriptors[path] = os.open(path, os.O_RDONLY)
+    for path in descriptors.keys() - paths:
+        os.close(descriptors.pop(path))
+
+
 def _read_bytes(segment: BinaryIO, byte_count: int) -> bytes:
     try:
         return segment.read(byte_count)
@@ -76,29 +90,55 @@ class WalReader:
         """Known after `read_position`."""
         self.last_required_entry = (0, 0)
         """Later entries have the same term, and are neither appends nor changes of membership."""
-        self._inodes: dict[str, int] = {}
+        self._descriptors: dict[Path, int] = {}
+        """Of the last two segments. While a file is open, no copy can reuse its inode number."""
+        weakref.finalize(self, _update_descriptors, self._descriptors, ())
         self.has_replaced_segment = False
         """A running etcd then writes to a file that is no longer in its directory."""
 
     def read_position(self) -> LogPosition | None:
-        """Return a position that is synced to disk, or None if there is no WAL."""
-        segments = sorted(self._directory.glob("*.wal"))
-        self.has_replaced_segment |= (segments[-1].name if segments else "") < self._segment_name
+        """Return a position that is synced to disk, or None if there is no WAL.
+
+        Raises:
+            OSError: The WAL is unreadable, or its last segment was removed. See `verify_segments`.
+        """
+        segments = self._list_segments()[-2:]  # A new segment repeats the state, but not the last entry.
+        if (segments[-1].name if segments else "") < self._segment_name:
+            raise FileNotFoundError(f"segment={self._segment_name} is missing from {self._directory}")
         if not segments:
             return None
-        inodes = {segment.name: segment.stat().st_ino for segment in segments[-2:]}
-        self.has_replaced_segment |= any(
-            self._inodes.get(name, inode) != inode for name, inode in inodes.items()
-        )
-        self._inodes = inodes
-        # A new segment repeats the state, but not the last entry.
-        for segment in segments[-2:]:
+        _update_descriptors(self._descriptors, segments)
+        self._compare_inodes()
+        for segment in segments:
             if segment.name > self._segment_name:
                 self._segment_name, self._offset = segment.name, 0
             if segment.name == self._segment_name:
                 self._read_segment(segment)
         last_entry = max(self._last_entry, self._last_snapshot)
         return LogPosition(self._state.term, self._state.commit_index, last_entry)
+
+    def verify_segments(self) -> bool:
+        """Return whether the segments last read are certainly at their paths. It needs no listing."""
+        try:
+            self._compare_inodes()
+        except OSError:
+            return False
+        return not self.has_replaced_segment
+
+    def _compare_inodes(self) -> None:
+        for path, descriptor in self._descriptors.items():
+            self.has_replaced_segment |= not os.path.samestat(path.stat(), os.fstat(descriptor))
+
+    def _list_segments(self) -> list[Path]:
+        """`Path.glob` would suppress errors."""
+        try:
+            return sorted(path for path in self._directory.iterdir() if path.suffix == ".wal")
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+        except OSError as error:
+            if error.errno in (errno.EACCES, *DAMAGED_FILE_ERRNOS):
+                raise WalListingError(error.errno, error.strerror, str(self._directory)) from error
+            raise
 
     def _read_segment(self, path: Path) -> None:
         last_data: dict[int, bytes] = {}

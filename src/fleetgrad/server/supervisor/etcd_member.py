@@ -88,7 +88,7 @@ from fleetgrad.storage.etcd_client import (
     EtcdError,
     MemberStatus,
 )
-from fleetgrad.storage.etcd_wal import WalReader
+from fleetgrad.storage.etcd_wal import LogPosition, WalListingError, WalReader
 
 _STEADY_POLL_SECONDS = 0.5
 _RECOVERY_POLL_SECONDS = 0.1
@@ -100,6 +100,7 @@ _SLOW_WRITE_TIMEOUT_SECONDS = 3.0
 _MIN_PEER_TIMEOUT_MS = 5000
 """etcd's own timeout for peer connections, which 3.5 does not apply."""
 _REQUEST_FAILURE_DETAIL = "etcd has not accepted a request yet; the replica's log has the cause"
+_REPLACED_WAL_DEFECT = "etcd's write-ahead log was replaced while etcd ran"
 
 logger = logging.getLogger(__name__)
 
@@ -154,10 +155,13 @@ class EtcdMember:
         self._prefers_rejoin = False
         self._is_identity_adopted = False
         self._observation_time = time.monotonic()
+        position = None
+        with contextlib.suppress(WalListingError):
+            position = self._wal.read_position()
         self.report = ReplicaReport(
             config.name,
             self._markers.load_marker(),
-            self._wal.read_position(),
+            position,
             cluster_id=cluster_id,
             server_key_digest=key_check.digest,
         )
@@ -232,7 +236,7 @@ class EtcdMember:
         peers = [peer for peer, _ in responses if peer.name not in foreign_names]
         report = replace(
             self.report,
-            position=None if self._has_peer_disk else await asyncio.to_thread(self._wal.read_position),
+            position=None if self._has_peer_disk else await self._read_position(peers),
             last_required_entry=self._wal.last_required_entry,
             archive=archive,
             peer_disk_ids={peer.name: peer.marker.disk_id for peer in peers},
@@ -292,6 +296,47 @@ class EtcdMember:
                 with contextlib.suppress(EtcdError):  # the rejoining replica may remove it first
                     await remove_replaced_voter(self._etcd, self._config)
         return ReplicaState.CATCHING_UP if detail else ReplicaState.READY, detail
+
+    async def _read_position(self, peers: Sequence[ReplicaReport]) -> LogPosition | None:
+        """An unlistable directory counts as empty only if that permits a recovery, or is already reported."""
+        try:
+            return await asyncio.to_thread(self._wal.read_position)
+        except OSError as error:
+            if self._process.is_running:
+                if not await asyncio.to_thread(self._wal.verify_segments):
+                    await self._stop_until_wal_is_verified(error)
+            elif isinstance(error, WalListingError) and (
+                self.report.position is None or self._can_recover_from_defect(peers)
+            ):
+                return None
+            raise
+
+    async def _stop_until_wal_is_verified(self, error: OSError) -> None:
+        """Return when etcd's own segments are at their paths again, or when a defect is reported.
+
+        The defect is saved at once, since a later supervisor cannot identify those files. `_update_marker`
+        clears it unless it is reported. A reported one is final: a peer may be reinstated because of it.
+        """
+        wal = self._wal
+        logger.warning("stopping etcd: its write-ahead log may have been replaced: %s", error)
+        await self._stop_process()
+        with contextlib.suppress(OSError):
+            if not (saved := self._markers.load_marker()).defect:
+                saved = replace(saved, defect=_REPLACED_WAL_DEFECT, progress=self.report.marker.progress)
+                await asyncio.to_thread(self._markers.save_marker, saved, bool(self._disk_owner_name))
+        detail = f"{error}; repair that, or the other replicas must form a quorum, or all must answer"
+        self.report = replace(self.report, detail=detail)
+        while not await asyncio.to_thread(wal.verify_segments):
+            peers = await fetch_replica_reports(self._session, self._config.peers)
+            if wal.has_replaced_segment or self._can_recover_from_defect(peers):
+                marker = replace(self.report.marker, defect=_REPLACED_WAL_DEFECT)
+                self.report = replace(self.report, marker=marker)
+                return
+            await asyncio.sleep(_RECOVERY_POLL_SECONDS)
+
+    def _can_recover_from_defect(self, peers: Sequence[ReplicaReport]) -> bool:
+        """A rejoin needs a quorum of the peers, and a reinstatement needs the reports of all."""
+        return self._can_be_replaced(peers) or len(peers) == len(self._config.peers)
 
     def _set_peer_timeouts(self) -> None:
         """etcd then dials throughout a partition, and is connected as soon as it ends."""
@@ -381,7 +426,7 @@ class EtcdMember:
         if not self._process.is_running:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
         elif self._wal.has_replaced_segment:
-            defect = defect or "etcd's write-ahead log was replaced while etcd ran"
+            defect = defect or _REPLACED_WAL_DEFECT
         marker = replace(marker, defect=defect)
         self.report = replace(self.report, marker=marker)
         if self._has_peer_disk:
