@@ -1,11 +1,45 @@
+import sys
+
 import pytest
 
 from fleetgrad.errors import FleetgradError
+from fleetgrad.storage.commit_log import NoQuorumError
 from tests.cluster.harness import StorageCluster
 from tests.cluster.test_damaged_database import damage_database
 from tests.cluster.test_recovery import A, B, C, D, E
 
 pytestmark = pytest.mark.fault
+
+EARLIER_RELEASE_PROGRAM = """
+import runpy, sys
+from msgspec.structs import replace
+from fleetgrad.server.supervisor import recovery, service
+
+create_response = service.create_document_response
+service.create_document_response = lambda report: create_response(replace(report, last_required_entry=None))
+recovery._select_candidate_disks = lambda reports: reports
+sys.argv = sys.argv[sys.argv.index("-m") + 1 :]
+runpy.run_module(sys.argv[0], run_name="__main__")
+"""
+"""A supervisor that, like release 0.6.0, reports no `last_required_entry` and omits no excluded disk."""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=NoQuorumError,
+    reason="history-3: no member is excluded while a suspect disk runs a release before 0.7.0",
+)
+def test_copied_disk_of_an_earlier_release_is_reinstated_in_place_of_a_damaged_database(tmp_path):
+    prefixes = {A: [sys.executable, "-c", EARLIER_RELEASE_PROGRAM]}
+    with StorageCluster(tmp_path / "cluster", command_prefixes=prefixes) as cluster:
+        cluster.assert_recovered()
+        cluster.kill_replicas(*cluster.names)
+        cluster.copy_disk(A)
+        cluster.restore_disk(A)
+        damage_database(cluster, C)
+        cluster.start_replicas(A, B, C)
+        cluster.wait_for_report(C, lambda report: report.is_etcd_failing)
+        cluster.commit_entries(1, [A, B], timeout_seconds=30)
 
 
 @pytest.mark.xfail(
