@@ -8,6 +8,7 @@ import pytest
 
 from fleetgrad.server.supervisor.reports import EtcdRole
 from fleetgrad.storage.etcd_wal import WalReader
+from tests.cluster.harness import wait_until
 from tests.cluster.test_etcd_wal import (
     create_entry,
     create_state,
@@ -56,6 +57,33 @@ def test_member_whose_wal_is_moved_resumes_only_with_the_original(cluster, tmp_p
     cluster.assert_recovered()
 
 
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_cluster_recovers_after_the_wal_of_every_running_member_is_replaced(cluster, tmp_path):
+    cluster.assert_recovered()
+    paths = {name: max(c.etcd_path.glob("member/wal/*.wal")) for name, c in cluster.configs.items()}
+    for name, segment_path in paths.items():
+        shutil.copy(segment_path, tmp_path / name)
+    cluster.assert_recovered()  # The copies lack these commits.
+    processes = [cluster.list_processes(name)["etcd"] for name in paths]
+    for name, segment_path in paths.items():
+        (tmp_path / name).replace(segment_path)
+    wait_until(lambda: not any(process.is_running() for process in processes))
+    cluster.assert_recovered()
+
+
+@pytest.mark.parametrize(("copied_term", "expected_entry"), [(2, (2, 11)), (3, (3, 10))])
+def test_replacement_is_completed_only_if_it_is_a_prefix(tmp_path, copied_term, expected_entry):
+    write_segment(tmp_path, 0, encode_segment(create_entry(2, 10)))
+    reader = WalReader(tmp_path)
+    reader.read_position()
+    write_segment(tmp_path, 0, encode_segment(create_entry(2, 10), create_entry(2, 11)))
+    shutil.rmtree(tmp_path / "member")
+    write_segment(tmp_path, 0, encode_segment(create_entry(copied_term, 10)))
+    reader.complete_copied_segments()
+    assert WalReader(tmp_path).read_position().last_entry == expected_entry
+
+
 def create_replica_with_wal(monkeypatch, data_path):
     replica = MockReplica(monkeypatch, data_path)
     write_segment(data_path / "etcd", 0, encode_segment(create_entry(2, 10), create_state(2, 10)))
@@ -70,7 +98,7 @@ def test_member_stops_if_the_replacement_of_its_segment_cannot_be_read(monkeypat
     (segment_path,) = tmp_path.glob("etcd/member/wal/*.wal")
     segment_path.unlink()
     segment_path.mkdir()  # File modes do not apply to root.
-    with pytest.raises(OSError, match=segment_path.name):
+    with pytest.raises(OSError, match="member/wal"):
         replica.run_steps(1)
     replica.process.stop.assert_called_once()
     assert "was replaced" in replica.member.report.marker.defect
@@ -89,6 +117,16 @@ def test_unlistable_wal_of_a_stopped_member_is_a_defect_only_if_it_can_recover(m
         replica.peers.append(create_peer_report(C, EtcdRole.DISCONNECTED, 10))
         replica.run_steps(1)
     assert replica.member.report.marker.defect
+
+
+def test_deleted_wal_of_a_stopped_member_counts_as_empty(monkeypatch, tmp_path):
+    replica = create_replica_with_wal(monkeypatch, tmp_path)
+    replica.process.is_running = False
+    shutil.rmtree(tmp_path / "etcd" / "member")
+    with contextlib.suppress(OSError):
+        replica.run_steps(1)
+    replica.run_steps(1)
+    assert replica.member.report.marker.defect == "the etcd directory is empty"
 
 
 @pytest.mark.parametrize(("removed_indexes", "expected"), [([0, 1], True), ([1], True), ([0], False)])

@@ -100,7 +100,7 @@ class WalReader:
         """Return a position that is synced to disk, or None if there is no WAL.
 
         Raises:
-            OSError: The WAL is unreadable, or its last segment was removed. See `verify_segments`.
+            OSError: The WAL is unreadable, or a segment was removed or replaced. See `verify_segments`.
         """
         segments = self._list_segments()[-2:]  # A new segment repeats the state, but not the last entry.
         if (segments[-1].name if segments else "") < self._segment_name:
@@ -109,6 +109,8 @@ class WalReader:
             return None
         _update_descriptors(self._descriptors, segments)
         self._compare_inodes()
+        if self.has_replaced_segment:
+            raise OSError(f"a segment in {self._directory} was replaced")
         for segment in segments:
             if segment.name > self._segment_name:
                 self._segment_name, self._offset = segment.name, 0
@@ -124,6 +126,19 @@ class WalReader:
         except OSError:
             return False
         return not self.has_replaced_segment
+
+    def complete_copied_segments(self) -> None:
+        """Append the missing records to each copy that replaced a segment. etcd must have exited."""
+        for path, descriptor in self._descriptors.items():
+            with path.open("r+b") as copy:
+                if os.path.sameopenfile(copy.fileno(), descriptor):
+                    continue
+                content = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+                if content.startswith(prefix := copy.read().rstrip(b"\0")):
+                    copy.seek(len(prefix))
+                    copy.write(memoryview(content)[len(prefix) :])
+                    copy.truncate()
+                    os.fsync(copy.fileno())
 
     def _compare_inodes(self) -> None:
         for path, descriptor in self._descriptors.items():

@@ -305,7 +305,9 @@ class EtcdMember:
             if self._process.is_running:
                 if not await asyncio.to_thread(self._wal.verify_segments):
                     await self._stop_until_wal_is_verified(error)
-            elif isinstance(error, WalListingError) and (
+                raise
+            self._wal = WalReader(self._config.etcd_path)  # The files of a stopped member may be replaced.
+            if isinstance(error, WalListingError) and (
                 self.report.position is None or self._can_recover_from_defect(peers)
             ):
                 return None
@@ -329,6 +331,14 @@ class EtcdMember:
         while not await asyncio.to_thread(wal.verify_segments):
             peers = await fetch_replica_reports(self._session, self._config.peers)
             if wal.has_replaced_segment or self._can_recover_from_defect(peers):
+                # The peers order suspect disks by position, so it must not rise after the defect is reported.
+                with contextlib.suppress(OSError):
+                    await asyncio.to_thread(wal.complete_copied_segments)
+                with contextlib.suppress(OSError):
+                    position = await asyncio.to_thread(self._wal.read_position)
+                    self.report = replace(
+                        self.report, position=position, last_required_entry=self._wal.last_required_entry
+                    )
                 marker = replace(self.report.marker, defect=_REPLACED_WAL_DEFECT)
                 self.report = replace(self.report, marker=marker)
                 return
@@ -425,8 +435,6 @@ class EtcdMember:
         defect = marker.defect or self._find_runtime_defect(peers)
         if not self._process.is_running:
             defect = defect or find_defect(replace(self.report, marker=marker), peers)
-        elif self._wal.has_replaced_segment:
-            defect = defect or _REPLACED_WAL_DEFECT
         marker = replace(marker, defect=defect)
         self.report = replace(self.report, marker=marker)
         if self._has_peer_disk:
