@@ -188,6 +188,15 @@ def test_upgrade_keeps_only_an_unchanged_override_that_a_reading_selected_after_
     assert choose_setpoints(create_controller(tmp_path), forecast, 24 * 40 + 2, override) == expected
 
 
+def test_upgrade_ignores_an_override_before_the_gap_that_equals_the_idle_setpoint(tmp_path):
+    choose_setpoints(create_controller(tmp_path), 5, 0, 22, "heat")
+    for hour in (0, 1):
+        create_controller(tmp_path).choose_setpoint(None, create_plan(5, 40), hour, Readings(23, 19, 0), 26)
+    convert_to_release_0_6_0(tmp_path)
+    replace_logged_setpoints(tmp_path, 1, 1, (26, 22))
+    assert choose_setpoints(create_controller(tmp_path), 5, 24 * 40 + 2, 26) == (26, 22)
+
+
 @pytest.mark.parametrize(
     ("outdoors", "switch", "override", "expected"),
     [((-5, 32), "auto", 22, (26, 22)), ((32, -5), "auto", 26, (26, 22)), ((32, -5), "heat", 26, (28, 26))],

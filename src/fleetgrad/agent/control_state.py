@@ -109,11 +109,18 @@ def _infer_modes(day: DayRecord, hour: int, modes_by_sequence: Mapping[int, bool
 
 
 def _infer_unlogged_modes(
-    hours: Sequence[tuple[DayRecord, int]], start_index: int, modes_by_sequence: Mapping[int, bool | None]
+    hours: Sequence[tuple[DayRecord, int]], temperature: float, modes_by_sequence: Mapping[int, bool | None]
 ) -> list[bool]:
-    """Return the modes in which an override can have begun before `hours[start_index]` first logged it."""
-    if any(DISABLED_SETPOINT in np.abs(_get_setpoints(*item)) for item in hours[start_index:]):
-        return []  # the switch selected a mode since
+    """Return the modes in which an override of `temperature` can have begun before its first logged hour."""
+    start_index, is_held = len(hours), _get_setpoints(*hours[-1]) == temperature
+    for day, hour in reversed(hours):
+        if not (math.isnan(day.is_policy[hour]) and temperature in _get_setpoints(day, hour)[is_held]):
+            break
+        if DISABLED_SETPOINT in np.abs(_get_setpoints(day, hour)):
+            return []  # the switch selected a mode since
+        start_index -= 1
+    if start_index == len(hours):
+        return []
     if start_index == 0:  # a full log has overwritten its earlier days
         return [True, False] if len(modes_by_sequence) == LOG_DAY_COUNT else []
     (previous_day, previous_hour), (day, hour) = hours[start_index - 1 : start_index + 1]
@@ -129,17 +136,16 @@ def _infer_override(
     hours: Sequence[tuple[DayRecord, int]], temperature: float, rules: SetpointRules | None
 ) -> Override | None:
     """Return the override of the last of the logged `hours`. `temperature` is the one that is held now."""
-    last_setpoints, modes, start_index = _get_setpoints(*hours[-1]), [], len(hours)
+    last_setpoints, modes = _get_setpoints(*hours[-1]), []
     modes_by_sequence = {day.sequence: day.is_heating for day, _ in hours}
     for day, hour in reversed(hours):
         if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
             break
         modes += _infer_modes(day, hour, modes_by_sequence)
-        start_index -= 1
     if not modes or _is_switch_off(*hours[-1]):
         return None
     default_mode, possible_modes = modes[-1], rules.find_override_modes(*last_setpoints) if rules else []
-    unlogged_modes = _infer_unlogged_modes(hours, start_index, modes_by_sequence)
+    unlogged_modes = _infer_unlogged_modes(hours, temperature, modes_by_sequence)
     modes += [mode for mode in possible_modes if len(possible_modes) == 1 or mode in unlogged_modes]
     is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), default_mode)
     return Override(float(last_setpoints[int(is_heating)]), is_heating, is_inferred=True)
