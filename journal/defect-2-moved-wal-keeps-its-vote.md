@@ -12,4 +12,4 @@ In the tester's script, the stop is now refused for lack of a quorum (one run). 
 
 **Test.** `test_removal_of_the_last_segment_is_detected_but_a_purge_is_not` in `tests/cluster/test_replaced_wal.py` fails without the fix.
 
-**Cost, by reading.** A member also rejoins if a poll finds its WAL directory renamed or unlistable, although its log may be complete.
+**Cost, by reading.** A member also rejoins if a poll finds its WAL directory renamed or unlistable, although its log may be complete. See [segment-1](segment-1-failed-listing-stops-a-member.md).

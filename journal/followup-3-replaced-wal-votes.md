@@ -7,6 +7,8 @@ The stale disk then formed a quorum whose log lacked the stop, and no replica se
 
 **Fix.** If a segment's inode changes while etcd runs, the supervisor saves a defect and stops etcd. In the tester's script, the stop is now refused for lack of a quorum.
 
-**Limit, by reading.** A power cut within one poll of 0.5 s after the replacement is missed. Closing that gap needs the inode in the marker's file.
+**Still open.** A power cut within one poll of 0.5 s after the replacement is missed. Closing that gap needs the inode in the marker's file.
+`tests/known_issues/test_replaced_wals.py` shows it by pausing the supervisor between two polls: the copy then starts as a voter.
+In one run it formed a quorum with a lagging member, which served no read within 90 s because its supervisor did not verify it.
 
 **Test.** tests/cluster/test_replaced_wal.py

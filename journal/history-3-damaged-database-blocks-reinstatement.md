@@ -29,6 +29,7 @@ Another test shows that an old disk stays stopped if only the damaged member has
 **Cost.** The supervisor parses each Raft entry instead of only the last of each poll (not measured). The report has one more optional field, and the marker's format is unchanged.
 
 **Regression.** See [defect-1](defect-1-excluded-member-never-retries.md). Since then, no member is excluded while a suspect disk runs a release before 0.7.0.
+`tests/known_issues/test_damaged_databases.py` shows that wait, with a supervisor that reports and decides like release 0.6.0.
 
 **Still open.** In two cases the cluster waits for the operator. `detail` now names a damaged database as a cause, and `docs/recovery.md` gives the remedies.
 

@@ -4,6 +4,6 @@ Found by a model tester, as a regression of an attempt at [segment-1](segment-1-
 
 **Cause.** EACCES or ENOTDIR ended every poll while etcd acknowledged writes.
 
-**Fix.** That attempt is undone.
+**Fix.** That attempt is undone. The later fix of segment-1 stops etcd whenever `stat` fails.
 
-**Test.** `test_directory_that_became_a_file_is_a_removed_segment` in tests/cluster/test_etcd_wal.py
+**Test.** `test_segment_is_not_verified_while_its_directory_is_a_file` in tests/cluster/test_etcd_wal.py
