@@ -11,4 +11,4 @@ In a tariff, capitals before a word such as "inc" count as a subunit, and a time
 **Tests.** `test_any_power_in_a_title_needs_the_unit_of_the_rows` and the test after it in tests/reports/test_meter_file.py, and tests/config/test_title_units.py.
 The earlier expected failure had hourly readings, for which kW and kWh agree, so no correct fix could pass it. It now has half-hourly ones.
 
-**Cost.** "Solar 5 kW" or "12 W Main St" in the title refuses a file whose header has no unit, as 0.6.0 did.
+**Cost.** "Solar 5 kW" in the title refuses a file whose header has no unit. The first form of the fix caused caption-2 and caption-4, and missed caption-3.

@@ -238,6 +238,16 @@ def test_price_column_with_another_name_needs_a_unit(read_file):
         read_file("tariff_file", "start,lmp\n16:00,40", tariff_format=FileFormat({"price": "lmp"}))
 
 
+@pytest.mark.parametrize(
+    "reason", ["Maximum Generation Emergency", "Low wind generation", "Exported from portal"]
+)
+def test_direction_word_in_a_description_refuses_a_tariff_but_not_an_event(read_file, reason):
+    events = read_file("events_file", f"start,end,reason\n2026-07-03 16:00,2026-07-03 17:00,{reason}").events
+    assert np.argwhere(events.is_active).tolist() == [[16, 1]]
+    with pytest.raises(InputError, match="meaning of a row: reason"):
+        read_file("tariff_file", f"start,price,reason\n00:00,0.1,{reason}")
+
+
 def test_event_export_applies_date_status_and_announcement(read_file):
     text = (
         "Event ID,Event Date,Start Time,End Time,announced_at,Status\n"

@@ -436,4 +436,27 @@ def test_any_power_in_a_title_needs_the_unit_of_the_rows(read_text, line):
 @pytest.mark.parametrize("title", ["Values shown as KW", "Unit of measure,MW"])
 def test_power_in_capitals_makes_joined_tables_differ(read_text, title):
     with pytest.raises(InputError, match="differs from the first table's"):
-        read_text(f"Values shown as kWh\n{format_day('a,{},1')}\n{title}\n{format_day('b,{},1')}")
+        read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b"))
+
+
+def format_titled_table(title, meter, column="value"):
+    rows = f"{meter},2026-07-14 00:00,1\n{meter},2026-07-14 00:30,2\n"
+    return f"Usage in kWh\n{title}\nmeter,start,{column}\n{rows}"
+
+
+@pytest.mark.parametrize("title", ["Channel 1 kW", "Unit of measure,kilowatts"])
+def test_power_in_a_later_title_needs_the_unit_of_the_rows(read_text, title):
+    text = format_titled_table("Site 1", "a") + format_titled_table(title, "b")
+    with pytest.raises(InputError, match="differs from the first table's"):
+        read_text(text)
+    assert read_text(text.replace("value", "kwh")).names == ["a", "b"]
+
+
+@pytest.mark.parametrize("column", ["value", "kwh"])
+@pytest.mark.parametrize(
+    "title", ["Name,TRADING AS KW PLUMBING", "Address,12 W Main St", "Name,Watts Bakery"]
+)
+def test_name_or_address_is_not_a_power(read_text, title, column):
+    for first_title, second_title in [(title, "Site 2"), ("Site 1", title)]:
+        text = format_titled_table(first_title, "a", column) + format_titled_table(second_title, "b", column)
+        assert read_text(text).names == ["a", "b"]

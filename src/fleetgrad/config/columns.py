@@ -34,23 +34,26 @@ _SIGNIFICANT_NAME = re.compile(
     r"(^|_)(units?|uom|days?|hours?|tz|dst|utc|end|state|active|test)(_|$)|date(_|$)|time|week|month|year|season"
     r"|offset|duration|status|cancel|announc|noti[fc]|multipl|scale|factor|direction|channel"
 )
-SIGNIFICANT_VALUE = re.compile(
+_TIME_UNIT_OR_STATUS = re.compile(
     r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|hour.ending"
-    r"|\b(export|generation)|(export|_generation)(_|\s|$)"
     rf"|{EXPLICIT_ZONE}|^\s*(wh|[km]w|watts?|pence|[ep]t|[+-]\d\d:\d\d)\s*$"
     r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
+)
+SIGNIFICANT_VALUE = re.compile(
+    rf"{_TIME_UNIT_OR_STATUS.pattern}|\b(export|generation)|(export|_generation)(_|\s|$)"
 )
 _SHORT_ZONE = re.compile(rf"(?i)[ecmp][sd]?t|z|{REGION}|[+-][\d:.]+")
 _TIME_OR_NUMBER = re.compile(r"[^:\d]*\d")
 _NUMBER = re.compile(r"[^:\d]*(?!\d+([./-])\d\d?\1\d)\d")
 
 
-def _is_insignificant(name: str, texts: Iterable[str]) -> bool:
+def _is_insignificant(name: str, texts: Iterable[str], has_direction: bool) -> bool:
     """Whether a column is empty, or is descriptive or constant and names no time, unit or status."""
     values = set(texts)
     if not any(values):
         return True
-    if _SIGNIFICANT_NAME.search(name) or any(map(SIGNIFICANT_VALUE.search, values)):
+    pattern = SIGNIFICANT_VALUE if has_direction else _TIME_UNIT_OR_STATUS
+    if _SIGNIFICANT_NAME.search(name) or any(map(pattern.search, values)):
         return False
     if "zone" in name and any(map(_SHORT_ZONE.fullmatch, values)):
         return False
@@ -65,6 +68,8 @@ class Schema:
     """The file needs one role of each tuple."""
     format_key: str
     """Where the user sets the `FileFormat`, for messages."""
+    has_direction: bool = True
+    """Whether a row can apply to exported instead of imported energy."""
 
     def describe_header(self, file_format: FileFormat) -> tuple[list[str], str]:
         """Return the arguments `required_columns` and `advice` of `find_header`."""
@@ -114,7 +119,9 @@ class Schema:
         return [name for name in names if name and name not in known]
 
     def refuse_significant_columns(self, path: Path, unread: Columns, file_format: FileFormat) -> None:
-        names = [name for name, texts in unread.items() if not _is_insignificant(name, texts)]
+        names = [
+            name for name, texts in unread.items() if not _is_insignificant(name, texts, self.has_direction)
+        ]
         self.refuse_unread_columns(path, names, file_format)
 
     def refuse_unread_columns(self, path: Path, names: list[str], file_format: FileFormat) -> None:

@@ -14,7 +14,9 @@ _PERIOD = (
     r"(?=[^\w\n]*(?!20[1-9]\d\b|\d\d?:\d\d)\d)"  # only an amount shows a standing charge
 )
 _POWER_NAME = r"(?:(k)ilo|(m)ega)?watt"
-_TAX_QUALIFIER = r" (?i:in[ck]l?|including|ex|ex[ck]l?|excluding|plus|brutto|netto|ttc|ht)\b"
+_INCLUSION = r"(?:(?:in|ex)[ck]\w*|ex|with|without|before|after|plus|less|net|netto|brutto|ttc|ht)"
+_TAX_QUALIFIER = rf"(?i: {_INCLUSION}\.?(?: (?:vat|gst|tax|mwst|moms|btw)\.?)?{_PER})"
+_CUSTOMER_LINE = r"(?im)^\W*(?:(?:(?:customer|account|service|site|billing) )?(?:name|address)|customer)\b.*"
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
 _SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
@@ -30,7 +32,7 @@ _DOUBTFUL_PATTERN = re.compile(
     rf"(?<![Pp]er )\b(?!(?<!\()[A-Z]{{1,2}}\b(?!{_TAX_QUALIFIER}))"
     rf"(?i:{'|'.join(HUNDREDTHS)})(?=\.? .{{0,24}}(?i:[km]wh))"
     r"|(?<!\d )\bkW\b"
-    r"|(?i:(?:\b(?:in|as|units?|uom|measure)\W{1,3}|[(\[])[km]w"
+    r"|(?i:(?:\b(?:in|units?|uom|measure)\W{1,3}|[(\[])[km]w"
     r"|(?:\b(?:in |(?:units?|uom)[^\w ]\W?)|[(\[])w)\b"
 )
 """A detached subunit, as in "ct brutto/kWh" but not "Tariff C", or a power that is stated as a unit."""
@@ -66,9 +68,10 @@ def abbreviate_energy_units(text: str) -> str:
     return re.sub(rf"(?i)(?<=\bin ){_POWER_NAME}s\b", r"\1\2w", text)
 
 
-def abbreviate_meter_units(text: str) -> str:
-    """Also abbreviate the powers that may be names, such as "Watts"."""
-    return re.sub(rf"(?i)\b{_POWER_NAME}s?\b", r"\1\2w", abbreviate_energy_units(text))
+def find_meter_units(title: str) -> list[str]:
+    """Return the lowercase symbol of each energy or power in `title`, except in a name or an address."""
+    text = abbreviate_energy_units(re.sub(_CUSTOMER_LINE, "", title)).lower()
+    return re.findall(r"(?<![^\W_])[km]?wh?(?![^\W_])", re.sub(rf"\b{_POWER_NAME}s?\b", r"\1\2w", text))
 
 
 def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool:
@@ -80,7 +83,7 @@ def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool
         or re.match(r"(?i)[(\[](?!.*wh)", phrase)  # "(cents)" can follow any charge
         or phrase.lower() in ("wh", "mwh")
         or re.search(r"(?i)\b(feed.?in|export (rate|tariff)s?)\b", prefix)
-        or re.match(rf"(?i)(?!.*\b({labels})\b).*\b(levy|levies|surcharges?|rebates?)\b", prefix)
+        or re.match(rf"(?i)(?!.*\b({labels}|{_INCLUSION})\b).*\b(levy|levies|surcharges?|rebates?)\b", prefix)
         or re.match(r"(?i)\W*(is |are )?(not included|excluded)\W*$", suffix)
         or (not phrase.lower().endswith("wh") and re.match(f"(?i){_OTHER_DENOMINATOR}", suffix))
     )

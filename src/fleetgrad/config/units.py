@@ -12,7 +12,7 @@ from fleetgrad.config.tables import Table
 from fleetgrad.config.title_units import (
     HUNDREDTHS,
     abbreviate_energy_units,
-    abbreviate_meter_units,
+    find_meter_units,
     find_title_units,
 )
 
@@ -83,11 +83,9 @@ def read_unit_factors(
     is_price = "currency" in dict(units.values())
     phrases = find_title_units(table.title, is_price)
     title_words = _find_unit_words(" ".join(phrase for phrase in phrases if phrases[phrase]), units)
-    if is_price:
-        other_text = " ".join(phrase for phrase in phrases if not phrases[phrase])
-    else:  # any energy or power in the title may be the unit of the readings
-        other_text = abbreviate_meter_units(table.title)
-    other_words = _find_unit_words(other_text, units)
+    other_words = _find_unit_words(" ".join(phrase for phrase in phrases if not phrases[phrase]), units)
+    if not is_price:  # any energy or power in the title may be the unit of the readings
+        other_words += _find_unit_words(" ".join(find_meter_units(table.title)), units)
     column_words = _split_words(setting[1]) + _find_unit_words(header, units)
     rows = [tuple(table.columns[name][i] for name in unit_columns) for i in range(len(table.line_numbers))]
     factors = dict.fromkeys(rows, 1.0)

@@ -22,6 +22,7 @@ _SCHEMA = Schema(
     },
     (("start",), ("end",)),
     "environment.calendar.events_format",
+    has_direction=False,
 )
 _CANCELLED_PATTERN = re.compile("cancell?ed|withdrawn", re.IGNORECASE)
 _ACTIVE_PATTERN = re.compile("|active|called|completed?|confirmed|dispatched|scheduled", re.IGNORECASE)

@@ -6,7 +6,7 @@ import polars as pl
 
 from fleetgrad.config.columns import Roles
 from fleetgrad.config.tables import DELIMITERS, Table, normalize_name
-from fleetgrad.config.title_units import find_title_units
+from fleetgrad.config.title_units import find_meter_units, find_title_units
 from fleetgrad.config.zones import find_title_zones
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
@@ -14,11 +14,14 @@ from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
 _TIME_PATTERN = r"^\W*([A-Za-z]{3,9}[.,]* ){0,2}\d"
 
 
-def _find_statements(title: str) -> set[str]:
-    return find_title_zones(title) | set(find_title_units(title, is_price=False))
+def _find_statements(title: str, is_unit_in_title: bool) -> set[str]:
+    symbols = find_meter_units(title) if is_unit_in_title else []
+    return find_title_zones(title) | {*find_title_units(title, is_price=False), *symbols}
 
 
-def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> None:
+def refuse_different_tables(
+    rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles, format_unit: str
+) -> None:
     """`rows` has `#line` and the cells of each line below `header`, whose fields have the `names`."""
     time_name = roles.get("start") or roles["end"]
     header_patterns = (
@@ -27,7 +30,10 @@ def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str],
     )
     cells = pl.exclude("#line")
     rows = rows.filter(~pl.col(time_name).fill_null("").str.contains(_TIME_PATTERN))
-    first_statements = _find_statements(header.title)
+    is_unit_in_title = not (
+        format_unit or "unit" in roles or find_meter_units(header.headers[roles["energy"]])
+    )
+    first_statements = _find_statements(header.title, is_unit_in_title)
     for line_number, *texts in (
         rows.group_by(cells)
         .agg(pl.col("#line").min())
@@ -44,7 +50,7 @@ def refuse_different_tables(rows: pl.LazyFrame, header: Table, names: list[str],
         )
         if row_names == [*names, ""]:
             continue
-        if is_header or _find_statements(header.delimiter.join(texts)) - first_statements:
+        if is_header or _find_statements(header.delimiter.join(texts), is_unit_in_title) - first_statements:
             kind = "header" if is_header else "title's time zone or unit"
             raise InputError(
                 f"{header.path}, line {line_number}: the {kind} differs from the first table's; "

@@ -131,7 +131,11 @@ class _MeterFile:
             raise InputError(f"{path}: no rows below the header have a reading")
         if row_count > sum(map(len, self.batches)):  # a line has no reading
             refuse_different_tables(
-                cells.with_row_index("#line", line_count + 1), self._header, names, self.roles
+                cells.with_row_index("#line", line_count + 1),
+                self._header,
+                names,
+                self.roles,
+                self.format.unit,
             )
         self._first_rows = pl.concat(first_rows, rechunk=True)
         for line_number in self._first_rows.filter("#extra")["#line"]:
