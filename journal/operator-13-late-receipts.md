@@ -16,7 +16,14 @@ or drop the exclusion.
 
 **Cost.** For 0.6.0's receipts, which have no time, the check can name a quarantine that a receipt it was not given superseded.
 
-**Open again after a skip.** The first restore now fails and names the missing changes. If `--skip-failed-receipts` overrides that, the skip is recorded.
-The restore of a later backup then exits with 0 and lacks them, even with that operator's own directory (one run of the script with that option).
-The fix to try is to honour the record only for directories of copies, or for abandoned epochs.
-`test_skipped_change_is_named_if_its_operator_directory_is_passed_later` in tests/server/test_restored_epochs.py is expected to fail.
+**It returned after a skip.** The first restore now fails and names the missing changes. If `--skip-failed-receipts` overrode that, the skip was recorded.
+The restore of a later backup then exited with 0 and lacked them, even with that operator's own directory.
+
+**Second fix.** `RestoreRecord.omitted_names` has the receipts that were skipped only because their directory was not passed. If a later restore reads that directory,
+it names each such change that the log neither has nor supersedes. A receipt's own directory also has priority over its copy, in any order of `--receipts`.
+The skip of an abandoned epoch still holds. The record states the difference, because a later archive no longer shows which epoch was abandoned.
+
+**Test.** `test_skipped_change_is_named_if_its_operator_directory_is_passed_later` in tests/server/test_restored_epochs.py. Without the fix, 9 of its 10 cases fail.
+On a live cluster, the tester's script with that option is now refused with both changes named (one run).
+
+**Cost.** The record has one more field. Each restore that reads that directory needs the option, until the changes are repeated.

@@ -401,7 +401,6 @@ def test_changes_under_a_replaced_server_key_survive_the_loss_of_their_directory
     assert cluster.restore_backup(create_backup(cluster, "last"), operators=[])["skipped_receipts"] == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="abandon-1: a replay's time supersedes")
 def test_replayed_receipt_without_unix_time_hides_no_missed_change(cluster):
     backup_directory = cluster.create_backup()
     cluster.run_command(*create_rotation())
@@ -427,7 +426,6 @@ def test_complete_chain_without_unix_times_is_restored(cluster):
     assert cluster.read_state() == expected_state
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="abandon-3: only the next epoch's bundle is read")
 def test_first_attempt_does_not_make_a_kept_receipt_unordered(cluster):
     backup_directory = cluster.create_backup()
     cluster.run_command("agents", "quarantine", "a", operator=1)
@@ -442,23 +440,109 @@ def test_first_attempt_does_not_make_a_kept_receipt_unordered(cluster):
     assert cluster.read_state() == expected_state
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="abandon-4: shares are not checked")
-def test_end_of_an_exclusion_in_an_abandoned_cluster_is_named(cluster, advance_clock):
+@pytest.mark.parametrize("evidence", ["directory", "old_format", "copies"])
+def test_end_of_an_exclusion_in_an_abandoned_cluster_is_named(cluster, advance_clock, evidence):
     set_rollout(cluster, 0, site="north")
-    command = ("rollout", "set", 1, "--label", "site=north")
-    backup_directory = run_abandoned_cluster(cluster, advance_clock, [command])
-    with pytest.raises(InputError, match="the end of the exclusion"):
+    commands = [("rollout", "set", 1, "--label", "site=north"), ("rollout", "set", 0)]
+    backup_directory = run_abandoned_cluster(cluster, advance_clock, commands, int(evidence != "copies"))
+    if evidence == "old_format":
+        downgrade_receipts(cluster)
+        backup_directory = create_backup(cluster, "last")
+    with pytest.raises(InputError, match="the end of the exclusion of site=north"):
         cluster.restore_backup(backup_directory, operators=[1])
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[1])
+    cluster.restore_backup(cluster.create_backup("next"), "--receipts", report["directory"])
+    assert cluster.read_state()[1] == [str({"site": "north"})]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="operator-13: a skip is permanent")
-def test_skipped_change_is_named_if_its_operator_directory_is_passed_later(cluster):
+@pytest.mark.parametrize("operator", [0, 1])
+@pytest.mark.parametrize("excluding_cluster", ["abandoned", "original"])
+def test_end_of_an_exclusion_that_was_set_again_is_not_named(
+    cluster, advance_clock, excluding_cluster, operator
+):
+    set_rollout(cluster, 0, site="north")
+    fractions = (1, 0) if excluding_cluster == "abandoned" else (1,)
+    commands = [("rollout", "set", fraction, "--label", "site=north") for fraction in fractions]
+    run_abandoned_cluster(cluster, advance_clock, commands, operator)
+    if excluding_cluster == "original":
+        set_rollout(cluster, 0, site="north")
+    cluster.restore_backup(create_backup(cluster, "last"))
+    assert cluster.read_state()[1] == [str({"site": "north"})]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("description", CHANGES)
+def test_skipped_change_is_named_if_its_operator_directory_is_passed_later(cluster, description, is_restored):
+    change_weights(cluster)
     backup_directory = cluster.create_backup()
+    if is_restored:
+        cluster.restore_backup(backup_directory)
     cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
-    cluster.run_command(*create_rotation(), operator=2)
+    cluster.run_command(*CHANGES[description], operator=2)
+    expected_state = cluster.read_state()
+    copy_options = [text for path in cluster.root.glob("state/*/*/*/*") for text in ("--receipts", path)]
     report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
     assert report["skipped_receipts"]
-    with pytest.raises(InputError, match="the key of 'a'"):
+    # Without that directory, the skip holds.
+    report = cluster.restore_backup(
+        cluster.create_backup("next"), "--receipts", report["directory"], operators=[0]
+    )
+    arguments = cluster.create_backup("third"), "--receipts", report["directory"]
+    if is_restored or "revocation" not in description:  # that of the backup's own cluster is applied
+        for options in ([], copy_options):
+            with pytest.raises(InputError, match=f"a restore that skipped it: {description}"):
+                cluster.restore_backup(*arguments, *options, operators=[0, 2])
+        report = cluster.restore_backup(*arguments, "--skip-failed-receipts", operators=[0, 2])
+        cluster.run_command(*CHANGES[description])
+        arguments = cluster.create_backup("last"), "--receipts", report["directory"]
+    cluster.restore_backup(*arguments, operators=[0, 2])
+    assert cluster.read_state() == expected_state
+
+
+@pytest.mark.parametrize("evidence", ["entry", "receipt"])
+def test_replayed_release_without_unix_time_hides_no_missed_quarantine(cluster, evidence):
+    backup_directory = cluster.create_backup()
+    for action in ("quarantine", "release"):
+        cluster.run_command("agents", action, "a")
+    downgrade_receipts(cluster)
+    cluster.run_command("agents", "quarantine", "a", operator=1)
+    if evidence == "receipt":  # a successor that has a time, but appends no entry
+        set_site(cluster, "north")
+    cluster.restore_backup(backup_directory, operators=[0])
+    with pytest.raises(InputError, match="lacked it: the quarantine of 'a'"):
         cluster.restore_backup(
-            cluster.create_backup("next"), "--receipts", report["directory"], operators=[0, 2]
+            cluster.create_backup("next"), operators=[0, 1] if evidence == "receipt" else [1]
         )
+
+
+def test_replayed_label_change_hides_no_missed_key_rotation(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.run_command(*create_rotation(), operator=1)
+    cluster.restore_backup(backup_directory, operators=[0])
+    set_site(cluster, "east")
+    cluster.restore_backup(backup_directory, operators=[0])
+    with pytest.raises(InputError, match="lacked it: the key of 'a'"):
+        cluster.restore_backup(cluster.create_backup("next"))
+
+
+def test_replayed_change_is_superseded_without_the_later_receipt(cluster):
+    backup_directory = cluster.create_backup()
+    for operator in (0, 1):
+        cluster.run_command(*create_rotation(), operator=operator)
+    expected_state = cluster.read_state()
+    cluster.restore_backup(backup_directory)
+    delete_copies(cluster)
+    cluster.restore_backup(cluster.create_backup("next"), operators=[0])
+    assert cluster.read_state() == expected_state
+
+
+def test_bundle_after_the_replacing_epoch_does_not_order_a_receipt(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.run_command(*create_rotation(), operator=1)
+    downgrade_receipts(cluster)
+    for _ in range(2):
+        cluster.restore_backup(backup_directory, operators=[0])
+    cluster.run_command(*create_rotation())
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts")
+    with pytest.raises(InputError, match=r"has no time.*: the key of 'a'"):
+        cluster.restore_backup(backup_directory, "--receipts", report["directory"])

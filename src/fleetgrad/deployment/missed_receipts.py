@@ -1,14 +1,15 @@
 """Finding the changes that a restore lacks, among the receipts that it cannot put in order with the rest."""
 
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import Enrolment, Entry, Quarantine, Rollback, Rollout
-from fleetgrad.coordinator.rollback import is_chosen_rollback
+from fleetgrad.coordinator.entries import Enrolment, Entry, LabelShare, Quarantine, Rollback, Rollout
+from fleetgrad.coordinator.rollback import RESTORE_REASON, is_chosen_rollback
 from fleetgrad.coordinator.rollout import format_labels, get_exclusion_labels, list_current_shares
 from fleetgrad.deployment.receipt_order import find_rollback_source, list_restores, split_into_epochs
 from fleetgrad.protocol.envelope import compute_agent_id
@@ -22,6 +23,8 @@ class _Change(NamedTuple):
     entry_index: int
     unix_time: float
     value: object
+    has_successor_time: bool = False
+    """True if the next entry has the same `unix_time`."""
 
 
 _INITIAL_HISTORY = (_Change(0, 0.0, False),)
@@ -67,19 +70,45 @@ def _read_histories(
 ) -> dict[str, list[_Change]]:
     """After `restore_index`, a repeated value is left out: a change of labels also repeats the key."""
     histories = defaultdict[str, list[_Change]](lambda: list(_INITIAL_HISTORY))
+    unix_times = {entry.index: entry.unix_time for entry in entries}
     for entry in entries:
+        has_successor_time = unix_times.get(entry.index + 1) == entry.unix_time
         for name, value in _iterate_values(_convert_entry(archive, entry), label_keys):
             if entry.index < restore_index or histories[name][-1].value != value:
-                histories[name].append(_Change(entry.index, entry.unix_time, value))
+                histories[name].append(_Change(entry.index, entry.unix_time, value, has_successor_time))
     return histories
 
 
-def _is_superseded(receipt: Receipt, value: object, history: list[_Change], replay_indexes: range) -> bool:
+def _is_replaced_after(
+    unix_time: float, history: list[_Change], receipted_values: set[tuple[float, object]]
+) -> bool:
+    """Return True if a command set the last value of `history` after `unix_time`.
+
+    A replay gives a receipt without `unix_time` that of its successor, which proves no order.
+    `receipted_values` has the `unix_time` and the value of each receipt that states the property.
+    """
+    *_, change = itertools.takewhile(lambda c: c.value == history[-1].value, reversed(history))
+    return change.unix_time > unix_time and (
+        (change.unix_time, change.value) in receipted_values
+        or not (change.has_successor_time or (0.0, change.value) in receipted_values)
+    )
+
+
+def _is_superseded(
+    receipt: Receipt,
+    value: object,
+    history: list[_Change],
+    replay_indexes: range,
+    receipted_values: set[tuple[float, object]],
+) -> bool:
     last_change = history[-1]
     if last_change.entry_index not in replay_indexes:
         return last_change.entry_index >= replay_indexes.stop
     if receipt.unix_time:
-        return last_change.unix_time > receipt.unix_time
+        is_replayed = any((c.unix_time, c.value) == (receipt.unix_time, value) for c in history)
+        return last_change.unix_time > receipt.unix_time and (
+            is_replayed or _is_replaced_after(receipt.unix_time, history, receipted_values)
+        )
     indexes = [change.entry_index for change in history if change.value == value]
     if isinstance(value, bool):  # another entry may have set the same value
         return receipt.head_index in indexes
@@ -129,6 +158,10 @@ def _check_restore(
     for device in (device for receipt in receipts for device in receipt.enrolled_devices):
         label_keys.setdefault(device.name, set()).update(device.labels)
     histories = _read_histories(archive, entries, replay_indexes.stop, label_keys)
+    receipted_values = defaultdict[str, set[tuple[float, object]]](set)
+    for receipt in receipts:
+        for name, value in _iterate_values(receipt, label_keys):
+            receipted_values[name].add((receipt.unix_time, value))
     # An abandoned epoch has higher versions than the changes that followed it, so each is checked separately.
     indexes = {id(receipt): index for index, receipt in enumerate(receipts)}
     epochs = [sorted(epoch, key=lambda r: indexes[id(r)]) for epoch in split_into_epochs(receipts)]
@@ -136,7 +169,9 @@ def _check_restore(
         last_values = {name: (r, value) for r in epoch for name, value in _iterate_values(r, label_keys)}
         for name, (receipt, value) in last_values.items():
             history = histories[name]
-            if history[-1].value != value and not _is_superseded(receipt, value, history, replay_indexes):
+            if history[-1].value != value and not _is_superseded(
+                receipt, value, history, replay_indexes, receipted_values[name]
+            ):
                 yield receipt, name
     sources = [
         body.source_version
@@ -173,6 +208,52 @@ def find_lost_shares(
             yield receipt, f"the end of the exclusion of {format_labels(labels or {})}"
         elif unix_time - receipt.unix_time >= _MIN_PILOT_SECONDS and any(0 < f < 1 for f in fractions):
             yield receipt, "the rollout change"
+
+
+def _read_exclusion_times(archive: Archive, receipts: Collection[Receipt]) -> dict[str, float]:
+    """Return the time of the last command that is known to have set each exclusion, by its labels."""
+    unix_times, previous_exclusions = defaultdict[str, float](float), list[dict[str, str]]()
+    for entry in reversed(list(archive.iterate_admin_entries())):
+        if isinstance(entry.body, Rollout):
+            exclusions = list_exclusions(entry.body)
+            if entry.body.reason != RESTORE_REASON:
+                unix_times |= {
+                    format_labels(e): entry.unix_time for e in exclusions if e not in previous_exclusions
+                }
+            previous_exclusions = exclusions
+    for receipt in receipts:  # an entry does not show that its command repeated an exclusion
+        if (labels := receipt.rollout_labels) and labels in list_exclusions(receipt.rollout):
+            name = format_labels(labels)
+            unix_times[name] = max(unix_times[name], receipt.unix_time)
+    return unix_times
+
+
+def find_ended_exclusions(
+    archive: Archive, applied_receipts: Collection[Receipt], epoch: list[Receipt]
+) -> Iterator[tuple[Receipt, str]]:
+    """Yield each exclusion of `archive` that the unapplied `epoch` ended, unless a later command set it."""
+    ending_receipts: dict[str, Receipt] = {}
+    previous_shares: Sequence[LabelShare] = ()
+    exclusions = list_exclusions(archive.state.rollout)
+    for receipt in epoch:
+        if not (rollout := receipt.rollout):
+            continue
+        # Without `rollout_labels`, the command may have named the labels of any share that changed.
+        command_labels = (
+            [share.labels for share in rollout.label_shares if share not in previous_shares]
+            if receipt.rollout_labels is None
+            else [receipt.rollout_labels]
+        )
+        ending_receipts |= {
+            format_labels(labels): receipt for labels in command_labels if labels in exclusions
+        }
+        for labels in list_exclusions(rollout):
+            ending_receipts.pop(format_labels(labels), None)
+        previous_shares = rollout.label_shares
+    exclusion_times = _read_exclusion_times(archive, applied_receipts) if ending_receipts else {}
+    for name, receipt in ending_receipts.items():
+        if exclusion_times.get(name, 0.0) <= _get_max_unix_time(receipt):
+            yield receipt, f"the end of the exclusion of {name}"
 
 
 def find_lost_changes(

@@ -43,6 +43,8 @@ class ReceiptFiles(NamedTuple):
     """The receipts that a restore in the backup's history, or the newest passed one, has skipped."""
     bundled_names: frozenset[tuple[int, str]] = frozenset()
     """The first version of each restored cluster, with each receipt that its restore applied."""
+    omitted_names: frozenset[str] = frozenset()
+    """See `RestoreRecord`."""
 
 
 def _is_source_present(source: BackupSource) -> bool:
@@ -242,18 +244,20 @@ def collect_receipts(
         if not directory.is_dir():
             raise InputError(f"receipts={directory} is not a directory")
     source_paths = _list_source_paths(source, directories, public_keys)
-    receipts, failures, replayed_names, *_, bundled_names = _read_directories(
-        archive, [*directories, *source_paths], public_keys
+    # The last directory has priority, and a receipt's own directory overrides the skip of its copy.
+    receipts, failures, replayed_names, *_, bundled_names, _ = _read_directories(
+        archive, [*sorted(directories, key=is_copy_directory, reverse=True), *source_paths], public_keys
     )
     all_keys = add_later_public_keys(archive, (), public_keys)
     copy_directories = list_copy_directories(all_keys)
-    copies, copy_failures, replayed_copy_names, *_, bundled_copy_names = _read_directories(
+    copies, copy_failures, replayed_copy_names, *_, bundled_copy_names, _ = _read_directories(
         archive, copy_directories, all_keys, receipts
     )
     history_skipped_names = _list_skipped_names(
         r for r in (*receipts.values(), *copies.values()) if r.restore and archive.has_version(r.version)
     )
     skipped_names = history_skipped_names | _list_skipped_names(receipts.values())
+    records = [r.restore for r in (*receipts.values(), *copies.values()) if r.restore]
     own_paths, restored_paths = _split_later_paths(archive, copies)
     if source and not directories and not _is_source_present(source):
         source_copies = _read_directories(
@@ -279,6 +283,7 @@ def collect_receipts(
         omitted_receipts,
         skipped_names,
         bundled_names | bundled_copy_names,
+        skipped_names & {name for record in records for name in record.omitted_names},
     )
 
 

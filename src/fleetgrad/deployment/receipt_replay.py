@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -15,6 +15,7 @@ from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.deployment.missed_receipts import (
+    find_ended_exclusions,
     find_lost_changes,
     find_lost_shares,
     find_missed_changes,
@@ -56,6 +57,8 @@ class Replay(NamedTuple):
     applied_receipts: dict[Path, Receipt]
     """Includes those that the backup already has."""
     skipped_names: list[str]
+    """See `RestoreRecord`."""
+    omitted_names: list[str]
     """See `RestoreRecord`."""
 
 
@@ -283,6 +286,21 @@ def _list_late_revocations(archive: Archive, files: ReceiptFiles, receipts: list
     ]
 
 
+def _may_change_same_property(receipt: Receipt, other: Receipt) -> bool:
+    return bool(
+        {d.name for d in receipt.enrolled_devices} & {d.name for d in other.enrolled_devices}
+        or set(receipt.quarantine_names) & set(other.quarantine_names)
+        or (receipt.rollout and other.rollout)
+        or None not in (receipt.rollback_source_version, other.rollback_source_version)
+    )
+
+
+def _find_conflict_version(receipt: Receipt, later_epochs: list[list[Receipt]]) -> int:
+    """Return the version of the first of `later_epochs` that may replace `receipt`, or else of the first."""
+    epochs = (e for e in later_epochs if any(_may_change_same_property(receipt, other) for other in e))
+    return next(epochs, later_epochs[0])[0].version
+
+
 def _find_unordered_changes(
     archive: Archive, files: ReceiptFiles, epochs: list[list[Receipt]]
 ) -> list[tuple[Receipt, str]]:
@@ -290,12 +308,18 @@ def _find_unordered_changes(
     source_version = find_rollback_source(archive, [receipt for epoch in epochs for receipt in epoch])
     changes: list[tuple[Receipt, str]] = []
     earlier_receipts: list[Receipt] = []
-    for epoch, next_epoch in itertools.pairwise(epochs):
+    first_bundle_versions = {name: version for version, name in sorted(files.bundled_names, reverse=True)}
+    bundle_versions = {id(r): first_bundle_versions.get(path.name) for path, r in files.receipts.items()}
+    for next_index, epoch in enumerate(epochs[:-1], 1):
         earlier_receipts += epoch
         keeps_rollback = find_rollback_source(archive, earlier_receipts) == source_version
-        names = {name for version, name in files.bundled_names if version <= next_epoch[0].version}
-        ordered_ids = {id(receipt) for path, receipt in files.receipts.items() if path.name in names}
         receipts = list(itertools.takewhile(lambda r: not r.unix_time, reversed(epoch)))[::-1]
+        ordered_ids = {
+            id(receipt)
+            for receipt in receipts
+            if (version := bundle_versions.get(id(receipt)))
+            and version <= _find_conflict_version(receipt, epochs[next_index:])
+        }
         changes += [
             (receipt, description)
             for receipt, description in (find_lost_changes(archive, [], receipts) if receipts else ())
@@ -309,7 +333,8 @@ def _find_unordered_changes(
 def _find_omitted_changes(
     archive: Archive,
     files: ReceiptFiles,
-    applied_receipts: list[Receipt],
+    replayed_receipts: list[Receipt],
+    applied_receipts: Collection[Receipt],
     backup_state: State,
     unix_time: float,
 ) -> list[tuple[Receipt, str]]:
@@ -318,12 +343,27 @@ def _find_omitted_changes(
     changes = [
         change
         for epoch in (*split_into_epochs(earlier_receipts), *epochs)
-        for change in (find_lost_changes(archive, applied_receipts, epoch) if epoch else ())
+        for change in (find_lost_changes(archive, replayed_receipts, epoch) if epoch else ())
     ]
     changes += [(receipt, "the rollout change") for receipt in epochs[0] if receipt.rollout]
     for epoch in epochs[1:]:
         changes += find_lost_shares(archive, epoch, backup_unix_time, unix_time)
+        changes += [c for c in find_ended_exclusions(archive, applied_receipts, epoch) if c not in changes]
     return changes
+
+
+def _describe_overridden_skips(
+    archive: Archive, files: ReceiptFiles, missed_changes: list[tuple[Receipt, str]]
+) -> list[str]:
+    """Describe each missing change that an earlier restore skipped as a copy, if its directory is read."""
+    names = files.omitted_names & files.replayed_names
+    receipts = {id(receipt): receipt for path, receipt in files.receipts.items() if path.name in names}
+    changes = [change for change in missed_changes if id(change[0]) in receipts]
+    if revocations := [receipt for receipt in receipts.values() if receipt.revoked_names]:
+        changes += find_lost_changes(archive, [], revocations)
+    return _describe_failures(
+        files._replace(replayed_names=frozenset()), changes, "the backup continues a restore that skipped it"
+    )
 
 
 def _describe_omitted_changes(files: ReceiptFiles, changes: list[tuple[Receipt, str]]) -> list[str]:
@@ -405,10 +445,18 @@ def replay_receipts(
         for path, receipt in files.receipts.items()
         if id(receipt) in replayed_ids or not (id(receipt) in abandoned_ids or path.name in old_skipped_names)
     }
-    omitted_changes = _find_omitted_changes(archive, files, receipts, backup_state, unix_time)
-    skipped_names = files.skipped_names | _list_new_skipped_names(
-        files, applied_receipts, abandoned_ids | {id(receipt) for receipt, _ in omitted_changes}
+    for epoch in abandoned_epochs:
+        abandoned_changes += find_ended_exclusions(archive, applied_receipts.values(), epoch)
+    omitted_changes = _find_omitted_changes(
+        archive, files, receipts, applied_receipts.values(), backup_state, unix_time
     )
+    abandoned_names = _list_new_skipped_names(files, applied_receipts, abandoned_ids)
+    omitted_names = files.omitted_names | _list_new_skipped_names(
+        files, applied_receipts, {id(receipt) for receipt, _ in omitted_changes}
+    )
+    skipped_names = (files.skipped_names | abandoned_names | omitted_names) - {
+        p.name for p in applied_receipts
+    }
     return Replay(
         find_rollback_source(archive, receipts),
         len(replayer.enrolled_names),
@@ -418,6 +466,7 @@ def replay_receipts(
         + _describe_failures(files, lost_groups, "it lacks the rollout's key, so other devices would act")
         + _describe_failures(files, conflicts, "it undoes a change that its cluster may have lacked")
         + _describe_failures(files, missed_changes, "the backup continues a restore that lacked it")
+        + _describe_overridden_skips(archive, files, missed_changes)
         + _describe_failures(files, abandoned_changes, "an earlier cluster ran after its cluster's restore")
         + _describe_failures(
             files, unordered_changes, "it has no time, and a restored cluster changed it too"
@@ -425,5 +474,6 @@ def replay_receipts(
         + _describe_failures(files, replaced_keys, "--replace-server-key is not given")
         + _describe_omitted_changes(files, omitted_changes),
         applied_receipts,
-        sorted(skipped_names - {path.name for path in applied_receipts}),
+        sorted(skipped_names),
+        sorted((skipped_names & omitted_names) - abandoned_names),
     )

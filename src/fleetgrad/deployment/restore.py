@@ -173,7 +173,11 @@ def restore_backup(
                     # A replica's clock may be ahead, and what this restore has read does not follow it.
                     max(now, backup_unix_time, *(receipt.unix_time for receipt in receipts.values())),
                     restore=RestoreRecord(
-                        new_public_key, device_digest, replay.skipped_names, allows_running_original
+                        new_public_key,
+                        device_digest,
+                        replay.skipped_names,
+                        allows_running_original,
+                        replay.omitted_names,
                     ),
                 )
                 save_receipts(staging.directory, public_key, receipt, receipts, allows_running_original)

@@ -46,6 +46,8 @@ class RestoreRecord(msgspec.Struct, frozen=True):
     """Of the receipts that this restore, or one that it continues, skipped with --skip-failed-receipts."""
     is_trial: bool = False
     """If True, the record counts only for a backup that continues this restore."""
+    omitted_names: list[str] = []
+    """Those of `skipped_names` that were skipped only because their directory was not passed."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
