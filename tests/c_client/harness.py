@@ -16,6 +16,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.protocol.codec import decode_reply
 from fleetgrad.protocol.envelope import SessionKeys, derive_public_key
+from fleetgrad.protocol.messages import Reply
 from tests.agent.harness import SERVER_PRIVATE_KEY, MemoryStore
 
 PRIVATE_KEY = bytes(range(1, 33))
@@ -40,7 +41,7 @@ class ScriptedGateway:
     def __init__(self, world):
         world.commit_entry(Enrolment([Device("device", derive_public_key(PRIVATE_KEY))]))
         self.world, self.steps, self.is_connected = world, [], True
-        self.reported_rollback_version = 0
+        self.reported_rollback_version = self.served_reply_count = 0
         self._keys = SessionKeys.derive_for_agent(PRIVATE_KEY, derive_public_key(SERVER_PRIVATE_KEY))
         self._delayed_replies = []
 
@@ -67,7 +68,9 @@ class ScriptedGateway:
             return
         replies, self._delayed_replies = replies + self._delayed_replies, []
         for reply, rollback_version in replies:
-            if getattr(decode_reply(self._keys.open_reply(reply)), "is_rolled_back", False):
+            message = decode_reply(self._keys.open_reply(reply))
+            self.served_reply_count += isinstance(message, Reply)
+            if getattr(message, "is_rolled_back", False):
                 self.reported_rollback_version = max(self.reported_rollback_version, rollback_version)
             yield reply
 
@@ -120,6 +123,10 @@ class CDevice(ExitStack):
         """Serve the next request. Return the replies and their address."""
         datagram, address = self._socket.recvfrom(2048)
         return list(self.gateway.exchange_datagram(datagram)), address
+
+    def discard_requests(self):
+        while select.select([self._socket], [], [], 0)[0]:
+            self._socket.recv(2048)
 
     def send_replies(self, replies, address):
         for reply in replies:

@@ -18,7 +18,14 @@ from tests.agent.test_settings import PROVISIONED, update_job
 from tests.agent.test_short_sessions import run_sessions
 from tests.c_client.conftest import build_programs
 from tests.c_client.harness import CDevice
-from tests.c_client.test_program import create_gateway, fetch_policy
+from tests.c_client.test_program import (
+    create_gateway,
+    fetch_policy,
+    limit_file_size,
+    roll_back_policy,
+    start_waiting_submit,
+)
+from tests.c_client.test_rollback_progress import fail_after_download, fetch_with_one_reply
 
 
 @pytest.fixture(scope="module")
@@ -152,3 +159,23 @@ def test_restored_reservations_do_not_delay_the_first_fetch_on_a_full_disk():
     device = restart_with_unanswered_fetches_on_a_full_disk()
     device.world.run_for(1)
     assert device.requests
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="thermostat-2: the download cannot be saved")
+def test_short_c_fetches_reach_a_lease_after_a_rollback_on_a_full_disk(c_device):
+    roll_back_policy(c_device)
+    assert any(fetch_with_one_reply(c_device, **limit_file_size(0))["may_act"] for _ in range(2))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="thermostat-2: each reply to submit is a stop")
+def test_repeated_c_fetch_needs_one_reply_after_a_rollback_during_a_submit(c_device):
+    roll_back_policy(c_device)
+    fail_after_download(c_device)
+    process = c_device.start_command("fetch", "--timeout-seconds", "8")
+    replies = c_device.take_replies()
+    start_waiting_submit(c_device, c_device.write_gradient(0, 2))
+    c_device.gateway.is_connected = False
+    c_device.send_replies(*replies)
+    assert c_device.wait_for_result(process).lines[-1]["may_act"]

@@ -207,6 +207,12 @@ static void report_stop(udp_connection *connection) {
     print_due_stop(connection, 0);
 }
 
+void restore_rollback_reply(udp_connection *connection) {
+    connection->downloaded_version = connection->store->policy->version;
+    connection->rollback_reply_count++;
+    report_stop(connection);
+}
+
 static void update_lease(udp_connection *connection, const sent_request *sent, const fg_reply *reply) {
     fg_lease *lease = &connection->lease;
     connection->rollback_reply_count += reply->refusal_reason == FG_SERVED && reply->is_rolled_back;

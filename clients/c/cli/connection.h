@@ -49,6 +49,9 @@ typedef bool reply_handler(void *context, const fg_reply *reply, fg_request *req
 void init_connection(udp_connection *connection, const provisioning *device, state_store *store,
                      uint32_t timeout_seconds);
 
+/* Handles the ROLLED_BACK reply of an interrupted fetch as if it had arrived before the first request. */
+void restore_rollback_reply(udp_connection *connection);
+
 /* Makes later exchanges ignore the replies to all requests so far, except for the lease. */
 void cancel_requests(udp_connection *connection);
 

@@ -97,6 +97,8 @@ static size_t update_policy(udp_connection *connection) {
     policy->version = connection->downloaded_version = header->target_version;
     if (header->base_version == 0 || header->base_version != header->target_version)
         save_policy(connection->store);
+    if (connection->rollback_reply_count)
+        set_marker(connection->store, ROLLBACK_MARKER, true);
     free(data);
     free(is_part_received);
     return header->part_count;
@@ -105,6 +107,11 @@ static size_t update_policy(udp_connection *connection) {
 fetch_result fetch_policy(udp_connection *connection) {
     const state_store *store = connection->store;
     fetch_result result = {0};
+    /* The marker is obsolete if complete_fetch was killed, release 0.6.0 has fetched, or the key changed. */
+    if (store->policy->version <= store->session->highest_version_seen)
+        set_marker(store, ROLLBACK_MARKER, false);
+    else if (has_marker(store, ROLLBACK_MARKER))
+        restore_rollback_reply(connection);
     for (unsigned attempt_count = 0; attempt_count < MAX_RENEWAL_ATTEMPT_COUNT;) {
         size_t rollback_reply_count = connection->rollback_reply_count;
         bool is_marked = set_marker(store, RENEWAL_MARKER, true);
@@ -130,4 +137,5 @@ fetch_result fetch_policy(udp_connection *connection) {
 void complete_fetch(state_store *store) {
     store->session->highest_version_seen = store->policy->version;
     save_session(store);
+    set_marker(store, ROLLBACK_MARKER, false);
 }

@@ -106,6 +106,7 @@ bool save_history(state_store *store);
 /* A marker is an empty file, so it needs no data block. `name` starts with a slash. */
 #define PERMISSION_MARKER "/permission" /* A fetch has printed a lease, and no stop has arrived since. */
 #define RENEWAL_MARKER "/renewal"       /* No stop has arrived since the running download began. */
+#define ROLLBACK_MARKER "/rollback"     /* A fetch saved a policy after ROLLED_BACK, and did not complete. */
 #define REVOCATION_MARKER "/revoked"    /* Holds even if revocation_record does not fit the disk. */
 
 bool has_marker(const state_store *store, const char *name);
