@@ -39,6 +39,7 @@ Each of these timed out 5 of 5 times with 4 s and 7 s. The device has no lease m
 
 - The policy cannot be saved, as on a full disk. 0.6.0's program succeeded 5 of 5 times.
 - A `submit` of a new gradient runs beside every fetch. Its flagged replies are stops, which restart the download. Repeating one `submit` delayed the lease by only one fetch.
+  Before the fix, the tester also reached the default timeout this way, with 600 s each way on a scaled clock.
 
 ## Cost
 

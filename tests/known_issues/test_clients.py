@@ -5,6 +5,7 @@ import itertools
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -179,3 +180,17 @@ def test_repeated_c_fetch_needs_one_reply_after_a_rollback_during_a_submit(c_dev
     c_device.gateway.is_connected = False
     c_device.send_replies(*replies)
     assert c_device.wait_for_result(process).lines[-1]["may_act"]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=False, raises=subprocess.TimeoutExpired, reason="linger-1: fetch waits for its retry (a race)"
+)
+def test_retries_do_not_delay_a_c_fetch_on_a_link_that_was_slow_before(c_device):
+    for exit_timeout_seconds in (60, 2):
+        process = c_device.start_command("fetch")
+        replies = c_device.take_replies()
+        time.sleep(4)
+        c_device.send_replies(*replies)
+        assert process.wait(exit_timeout_seconds) == 0
+        c_device.discard_requests()
