@@ -5,7 +5,7 @@ import datetime
 import numpy as np
 import pytest
 
-from fleetgrad.agent.building import Readings
+from fleetgrad.agent.building import BuildingController, Readings
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_building_controller import Site
@@ -196,3 +196,13 @@ def test_change_to_the_idle_setpoint_during_an_upgrade_keeps_the_mode_of_a_mild_
 def test_change_to_the_idle_setpoint_during_an_upgrade_keeps_the_mode_after_a_gap(tmp_path):
     log_override_after_a_gap(tmp_path, 5, 13, (26, 22))
     assert choose_setpoints(create_controller(tmp_path), 5, 24 * 40 + 2, 26) == (28, 26)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="override-1: a full log allows both modes")
+def test_change_to_the_idle_setpoint_during_an_upgrade_keeps_the_mode_after_28_days(tmp_path, monkeypatch):
+    monkeypatch.setattr(BuildingController, "_start_day", lambda *_: None)
+    controller = create_controller(tmp_path, own_setpoints=(20, 23))
+    for day in range(30):
+        choose_setpoints(controller, -5, 24 * day, 19)
+    convert_to_release_0_6_0(tmp_path)
+    assert choose_setpoints(create_controller(tmp_path, own_setpoints=(20, 23)), -5, 24 * 30, 23) == (25, 23)
