@@ -4,6 +4,9 @@ Found by a model tester on a live cluster. The error names a quarantine that the
 
 **Cause.** For a boolean without a time, `_is_superseded` needs the original `head_index`, which a replay can change.
 
-**Fix to try.** Accept the receipt if the replayed values equal the sequence of all receipts of that property.
+**Attempt, not kept.** Accepting the receipt if the replayed values equal the sequence of all receipts of that property makes the test pass.
+But equal sequences prove no order: 0.6.0 replays by version, so it would apply an abandoned cluster's release after the original's later quarantine.
+That risk is by reading. In one live history of that kind, 0.6.0 kept the quarantine, so the attempt is shown neither safe nor unsafe.
+`--skip-failed-receipts` keeps the restored cluster's value.
 
 **Test.** The expected failure with this ID is in tests/server/test_restored_epochs.py.
