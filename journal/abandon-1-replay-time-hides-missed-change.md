@@ -15,4 +15,5 @@ On a live cluster, the tester's history is refused with both changes named, and 
 
 **Cost.** If a command of 0.6.0 really replaced the missed change of a later release, the restore names that change too.
 
-**Limit.** By reading, a substituted time still counts as real if neither the receipt of 0.6.0 nor its bundle is read, and its successor appended no entry.
+**Still open.** A substituted time still counts as real if neither the receipt of 0.6.0 nor its bundle is read, and its successor appended no entry.
+The entry then looks like one with a real time. `test_unread_release_without_unix_time_hides_no_missed_quarantine` is expected to fail.

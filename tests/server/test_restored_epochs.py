@@ -546,3 +546,18 @@ def test_bundle_after_the_replacing_epoch_does_not_order_a_receipt(cluster):
     report = cluster.restore_backup(backup_directory, "--skip-failed-receipts")
     with pytest.raises(InputError, match=r"has no time.*: the key of 'a'"):
         cluster.restore_backup(backup_directory, "--receipts", report["directory"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="abandon-1: nothing shows that the time is substituted"
+)
+def test_unread_release_without_unix_time_hides_no_missed_quarantine(cluster):
+    backup_directory = cluster.create_backup()
+    for action in ("quarantine", "release"):
+        cluster.run_command("agents", action, "a")
+    downgrade_receipts(cluster)
+    cluster.run_command("agents", "quarantine", "a", operator=1)
+    set_site(cluster, "north")  # a successor that has a time, but appends no entry
+    cluster.restore_backup(backup_directory, operators=[0])
+    with pytest.raises(InputError, match="lacked it: the quarantine of 'a'"):
+        cluster.restore_backup(cluster.create_backup("next"), operators=[1])
