@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.log_file import get_log_path
 from fleetgrad.server.supervisor.markers import MarkerStore
-from fleetgrad.server.supervisor.membership import Rejoiner
+from fleetgrad.server.supervisor.membership import Rejoiner, format_peer_url
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import EtcdError
 from fleetgrad.storage.etcd_wal import LogPosition
@@ -199,4 +199,25 @@ def test_non_voter_of_a_replica_whose_disk_hangs_is_removed_for_another_rejoin(f
     cluster.kill_replicas(E)
     cluster.wipe_disk(E)
     cluster.start_replica(E)
+    cluster.assert_recovered()
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_empty_disk_rejoins_while_the_first_peer_serves_an_outdated_member_list(five_replicas):
+    cluster = five_replicas
+    peer_urls = {name: format_peer_url(config.address) for name, config in cluster.configs.items()}
+    hung_name, leader_name, empty_name, *_ = sorted(peer_urls, key=peer_urls.get)
+    move_leadership(cluster, leader_name)
+    old_member_id = cluster.get_member_id(empty_name)
+    with hang_disk(cluster, hung_name):
+        cluster.commit_entries(5, [leader_name])
+        cluster.kill_replicas(empty_name)
+        cluster.wipe_disk(empty_name)
+        cluster.start_replica(empty_name)
+        cluster.wait_until_ready([empty_name], 60)
+        cluster.commit_entries(5, [empty_name])
+        members = cluster.list_members(leader_name)
+        assert old_member_id not in [member.id for member in members]
+        assert {member.name: member.peer_urls[0] for member in members} == peer_urls
     cluster.assert_recovered()
