@@ -21,6 +21,7 @@ This requires that a majority of the replicas, including the leader, have confir
 **Test.** `test_empty_disk_rejoins_while_the_first_peer_serves_an_outdated_member_list` in `tests/cluster/test_hung_disk.py` fails without the fix. `tests/cluster/test_member_lists.py` tests the conditions.
 In the tester's script on etcd 3.5.30, the rejoin took 7.5 and 10.5 s with a hung disk, and 7.6 and 10.7 s with the partition. Each run had one exit of etcd, and a new ID in the WAL.
 The first runs preceded the early restoration of the URL, and the second ran four clusters at once.
+With that peer killed instead, the rejoin took 2.9 to 3.1 s, and 3.5 s without the fix (three concurrent pairs).
 
 **Cost and limits, by reading.** A repeated attempt takes up to 3 s longer while a peer is down or outdated.
 If the rejoining supervisor dies while its etcd starts, the placeholder remains until that rejoin completes or any member restarts with a quorum. That voter receives no snapshot meanwhile.
