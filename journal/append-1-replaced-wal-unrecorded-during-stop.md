@@ -1,4 +1,4 @@
-# append-1: a replaced WAL is not recorded if the supervisor ends while etcd stops (open)
+# append-1: a replaced WAL is not recorded if the supervisor ends while etcd stops
 
 **Found by** a model tester of the fixes of segment-1 and defect-3. The code before those fixes has it too. Release 0.6.0 was not run.
 
@@ -9,7 +9,9 @@ With all three running again, no replica was ready within the timeout of 25 or 5
 **Cause.** `_stop_until_wal_is_verified` saves the defect after a graceful stop of up to 2 s, during which etcd acknowledges entries.
 After a crash of etcd, `_mark_stopped` discards the WAL reader without `verify_segments`.
 
-**No fix was attempted.** Killing etcd instead would shorten the window to about that of followup-3, but not close it.
-By reading, `complete_copied_segments` would then be more likely to run while the copy is still being written.
+**Fix.** The defect is saved before etcd is stopped. Killing etcd instead was rejected without a trial:
+`complete_copied_segments` would then be more likely to run while the copy is still being written.
 
-**Test.** `test_replaced_wal_is_recorded_if_the_supervisor_ends_while_etcd_stops` in `tests/known_issues/test_replaced_wals.py`, a strict expected failure with a mock etcd process.
+**Still open.** If etcd or the replica ends before the next poll, nothing has noticed the replacement. That is the window of followup-3, whose expected failure shows it.
+
+**Test.** `test_replaced_wal_is_recorded_if_the_supervisor_ends_while_etcd_stops` in `tests/cluster/test_replaced_wal.py`.

@@ -1,5 +1,6 @@
 """etcd keeps writing to a file that was replaced, so the copy lacks acknowledged entries."""
 
+import asyncio
 import contextlib
 import errno
 import shutil
@@ -143,3 +144,15 @@ def test_removal_of_the_last_segment_is_detected_but_a_purge_is_not(tmp_path, re
     with pytest.raises(OSError, match="is missing") if expected else contextlib.nullcontext():
         reader.read_position()
     assert reader.verify_segments() != expected
+
+
+def test_replaced_wal_is_recorded_if_the_supervisor_ends_while_etcd_stops(monkeypatch, tmp_path):
+    replica = create_replica_with_wal(monkeypatch, tmp_path)
+    (segment_path,) = tmp_path.glob("etcd/member/wal/*.wal")
+    shutil.copy(segment_path, tmp_path / "copy")
+    (tmp_path / "copy").replace(segment_path)
+    replica.process.stop.side_effect = asyncio.CancelledError
+    with contextlib.suppress(asyncio.CancelledError):
+        replica.run_steps(1)
+    replica.process.stop.assert_called_once()
+    assert replica.member._markers.load_marker().defect

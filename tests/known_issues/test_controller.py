@@ -203,6 +203,7 @@ def test_change_to_the_idle_setpoint_during_an_upgrade_keeps_the_mode_after_28_d
     monkeypatch.setattr(BuildingController, "_start_day", lambda *_: None)
     controller = create_controller(tmp_path, own_setpoints=(20, 23))
     for day in range(30):
-        choose_setpoints(controller, -5, 24 * day, 19)
+        choose_setpoints(controller, -5, 24 * day, 19, indoor=19)
     convert_to_release_0_6_0(tmp_path)
-    assert choose_setpoints(create_controller(tmp_path, own_setpoints=(20, 23)), -5, 24 * 30, 23) == (25, 23)
+    controller = create_controller(tmp_path, own_setpoints=(20, 23))
+    assert choose_setpoints(controller, -5, 24 * 30, 23, indoor=19) == (25, 23)

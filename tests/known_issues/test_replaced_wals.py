@@ -1,5 +1,3 @@
-import asyncio
-import contextlib
 import shutil
 import signal
 
@@ -8,7 +6,6 @@ import pytest
 from fleetgrad.storage.etcd_wal import WalReader
 from tests.cluster.harness import StorageCluster
 from tests.cluster.test_recovery import A, B, C
-from tests.cluster.test_replaced_wal import create_replica_with_wal
 
 pytestmark = pytest.mark.fault
 
@@ -34,19 +31,3 @@ def test_wal_that_is_replaced_just_before_a_power_failure_does_not_vote(tmp_path
         report = cluster.wait_for_report(B, lambda r: r.marker.defect or r.processes["etcd"].start_count)
         if report.processes["etcd"].start_count:
             pytest.fail("a voter started with a log that lacks acknowledged entries")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="append-1: the defect is saved only after etcd's exit"
-)
-def test_replaced_wal_is_recorded_if_the_supervisor_ends_while_etcd_stops(monkeypatch, tmp_path):
-    replica = create_replica_with_wal(monkeypatch, tmp_path)
-    (segment_path,) = tmp_path.glob("etcd/member/wal/*.wal")
-    shutil.copy(segment_path, tmp_path / "copy")
-    (tmp_path / "copy").replace(segment_path)
-    replica.process.stop.side_effect = asyncio.CancelledError
-    with contextlib.suppress(asyncio.CancelledError):
-        replica.run_steps(1)
-    replica.process.stop.assert_called_once()
-    if not replica.member._markers.load_marker().defect:
-        pytest.fail("the next supervisor would resume with the copy")

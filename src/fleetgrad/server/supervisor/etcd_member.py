@@ -326,11 +326,11 @@ class EtcdMember:
         """
         wal = self._wal
         logger.warning("stopping etcd: its write-ahead log may have been replaced: %s", error)
-        await self._stop_process()
         with contextlib.suppress(OSError):
             if not (saved := self._markers.load_marker()).defect:
                 saved = replace(saved, defect=_REPLACED_WAL_DEFECT, progress=self.report.marker.progress)
                 await asyncio.to_thread(self._markers.save_marker, saved, bool(self._disk_owner_name))
+        await self._stop_process()
         detail = f"{error}; repair that, or the other replicas must form a quorum, or all must answer"
         self.report = replace(self.report, detail=detail)
         while not await asyncio.to_thread(wal.verify_segments):
