@@ -561,3 +561,37 @@ def test_unread_release_without_unix_time_hides_no_missed_quarantine(cluster):
     cluster.restore_backup(backup_directory, operators=[0])
     with pytest.raises(InputError, match="lacked it: the quarantine of 'a'"):
         cluster.restore_backup(cluster.create_backup("next"), operators=[1])
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+@pytest.mark.parametrize("description", CHANGES)
+def test_skipped_change_that_was_repeated_after_the_backup_is_not_named(
+    cluster, advance_clock, description, is_restored_again
+):
+    change_weights(cluster)
+    backup_directory = cluster.create_backup()
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    cluster.run_command(*CHANGES[description], operator=2)
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
+    arguments = cluster.create_backup("next"), "--receipts", report["directory"]
+    if is_restored_again:
+        cluster.restore_backup(*arguments, operators=[0])
+    advance_clock(3600)
+    cluster.run_command(*CHANGES[description])
+    expected_state = cluster.read_state()
+    cluster.restore_backup(*arguments, operators=[0, 2])
+    assert cluster.read_state() == expected_state
+
+
+def test_older_key_of_a_later_cluster_hides_no_missed_key_rotation(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    for operator in (1, 2):
+        cluster.run_command(*create_rotation(), operator=operator)
+    delete_copies(cluster)
+    cluster.restore_backup(backup_directory, operators=[0])
+    next_directory = cluster.create_backup("next")
+    cluster.restore_backup(backup_directory, operators=[0, 1])
+    set_site(cluster, "east")
+    with pytest.raises(InputError, match="lacked it: the key of 'a'"):
+        cluster.restore_backup(next_directory, operators=[0, 1, 2])
