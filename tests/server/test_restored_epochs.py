@@ -595,3 +595,30 @@ def test_older_key_of_a_later_cluster_hides_no_missed_key_rotation(cluster):
     set_site(cluster, "east")
     with pytest.raises(InputError, match="lacked it: the key of 'a'"):
         cluster.restore_backup(next_directory, operators=[0, 1, 2])
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+@pytest.mark.parametrize(
+    ("description", "ending_command"),
+    [
+        ("the quarantine of 'a'", ("agents", "release", "a")),
+        ("the exclusion of site=north", ("rollout", "set", 1, "--label", "site=north")),
+    ],
+)
+def test_missed_end_is_superseded_by_a_replayed_repetition(
+    cluster, advance_clock, description, ending_command, is_repeated
+):
+    cluster.run_command(*CHANGES[description])
+    backup_directory = cluster.create_backup()
+    cluster.run_command(*ending_command, operator=1)
+    cluster.restore_backup(backup_directory, operators=[0])
+    advance_clock(3600)
+    cluster.run_command(*(CHANGES[description] if is_repeated else ("rollout", "set", 1)))
+    expected_state = cluster.read_state()
+    cluster.restore_backup(backup_directory, operators=[0])
+    if is_repeated:
+        cluster.restore_backup(cluster.create_backup("next"))
+        assert cluster.read_state() == expected_state
+    else:
+        with pytest.raises(InputError, match=f"lacked it: {description}"):
+            cluster.restore_backup(cluster.create_backup("next"))

@@ -25,6 +25,8 @@ class _Change(NamedTuple):
     value: object
     has_successor_time: bool = False
     """True if the next entry has the same `unix_time`."""
+    is_explicit: bool = False
+    """True for a quarantine or exclusion that the entry's command named, even if it existed already."""
 
 
 _INITIAL_HISTORY = (_Change(0, 0.0, False),)
@@ -35,6 +37,10 @@ _MIN_PILOT_SECONDS = 3600
 def list_exclusions(rollout: Rollout | None) -> list[dict[str, str]]:
     shares = rollout.label_shares if rollout else ()
     return [get_exclusion_labels(share) for share in shares if not share.fraction]
+
+
+def describe_exclusion(labels: dict[str, str]) -> str:
+    return f"the exclusion of {format_labels(labels)}"
 
 
 def _iterate_values(receipt: Receipt, label_keys: dict[str, set[str]]) -> Iterator[tuple[str, object]]:
@@ -51,7 +57,7 @@ def _iterate_values(receipt: Receipt, label_keys: dict[str, set[str]]) -> Iterat
         if not is_simulated_name(name):
             yield f"the quarantine of {name!r}", not receipt.is_release
     for share in list_current_shares(receipt.rollout):
-        yield f"the exclusion of {format_labels(share.labels)}", not share.fraction
+        yield describe_exclusion(share.labels), not share.fraction
 
 
 def _convert_entry(archive: Archive, entry: Entry) -> Receipt:
@@ -66,32 +72,50 @@ def _convert_entry(archive: Archive, entry: Entry) -> Receipt:
 
 
 def _read_histories(
-    archive: Archive, entries: Sequence[Entry], restore_index: int, label_keys: dict[str, set[str]]
+    archive: Archive,
+    entries: Sequence[Entry],
+    restore_index: int,
+    label_keys: dict[str, set[str]],
+    receipts: Sequence[Receipt] = (),
 ) -> dict[str, list[_Change]]:
     """After `restore_index`, a repeated value is left out: a change of labels also repeats the key."""
     histories = defaultdict[str, list[_Change]](lambda: list(_INITIAL_HISTORY))
     unix_times = {entry.index: entry.unix_time for entry in entries}
+    rollout_commands = {
+        (r.unix_time, describe_exclusion(r.rollout_labels)) for r in receipts if r.rollout_labels
+    }
     for entry in entries:
         has_successor_time = unix_times.get(entry.index + 1) == entry.unix_time
         for name, value in _iterate_values(_convert_entry(archive, entry), label_keys):
             if entry.index < restore_index or histories[name][-1].value != value:
-                histories[name].append(_Change(entry.index, entry.unix_time, value, has_successor_time))
+                is_explicit = value is True and (
+                    isinstance(entry.body, Quarantine) or (entry.unix_time, name) in rollout_commands
+                )
+                histories[name].append(
+                    _Change(entry.index, entry.unix_time, value, has_successor_time, is_explicit)
+                )
     return histories
+
+
+def _has_original_time(change: _Change, receipted_values: set[tuple[float, object]]) -> bool:
+    """A replay gives a receipt without `unix_time` that of its successor, which proves no order.
+
+    `receipted_values` has the `unix_time` and the value of each receipt that states the property.
+    """
+    return (change.unix_time, change.value) in receipted_values or not (
+        change.has_successor_time or (0.0, change.value) in receipted_values
+    )
 
 
 def _is_replaced_after(
     unix_time: float, history: list[_Change], receipted_values: set[tuple[float, object]]
 ) -> bool:
-    """Return True if a command set the last value of `history` after `unix_time`.
-
-    A replay gives a receipt without `unix_time` that of its successor, which proves no order.
-    `receipted_values` has the `unix_time` and the value of each receipt that states the property.
-    """
-    *_, change = itertools.takewhile(lambda c: c.value == history[-1].value, reversed(history))
-    return change.unix_time > unix_time and (
-        (change.unix_time, change.value) in receipted_values
-        or not (change.has_successor_time or (0.0, change.value) in receipted_values)
+    """Return True if a command set the last value of `history` after `unix_time`."""
+    *repetitions, first_change = itertools.takewhile(
+        lambda c: c.value == history[-1].value, reversed(history)
     )
+    changes = [first_change, *(change for change in repetitions if change.is_explicit)]
+    return any(c.unix_time > unix_time and _has_original_time(c, receipted_values) for c in changes)
 
 
 def _is_superseded(
@@ -162,7 +186,7 @@ def _check_restore(
     label_keys: dict[str, set[str]] = {}
     for device in (device for receipt in receipts for device in receipt.enrolled_devices):
         label_keys.setdefault(device.name, set()).update(device.labels)
-    histories = _read_histories(archive, entries, replay_indexes.stop, label_keys)
+    histories = _read_histories(archive, entries, replay_indexes.stop, label_keys, receipts)
     receipted_values = defaultdict[str, set[tuple[float, object]]](set)
     for receipt in receipts:
         for name, value in _iterate_values(receipt, label_keys):
@@ -303,4 +327,4 @@ def find_lost_changes(
     for receipt in [receipt for receipt in epoch if receipt.rollout][-1:]:  # a restore ends the other shares
         for labels in list_exclusions(receipt.rollout):
             if labels not in list_exclusions(archive.state.rollout):
-                yield receipt, f"the exclusion of {format_labels(labels)}"
+                yield receipt, describe_exclusion(labels)
