@@ -622,3 +622,21 @@ def test_missed_end_is_superseded_by_a_replayed_repetition(
     else:
         with pytest.raises(InputError, match=f"lacked it: {description}"):
             cluster.restore_backup(cluster.create_backup("next"))
+
+
+@pytest.mark.parametrize("description", CHANGES)
+def test_copied_bundle_hides_no_skipped_change(cluster, description):
+    change_weights(cluster)
+    backup_directory = cluster.create_backup()
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    cluster.run_command(*CHANGES[description], operator=2)
+    expected_state = cluster.read_state()
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
+    [bundle_path] = (cluster.root / report["directory"]).rglob("replayed-receipts-*")
+    shutil.copy(bundle_path, cluster.operators[2])
+    if "revocation" in description:
+        cluster.restore_backup(cluster.create_backup("next"), operators=[0, 2])
+        assert cluster.read_state() == expected_state
+    else:
+        with pytest.raises(InputError, match=f"a restore that skipped it: {description}"):
+            cluster.restore_backup(cluster.create_backup("next"), operators=[0, 2])

@@ -215,13 +215,20 @@ def _list_skipped_names(receipts: Iterable[Receipt]) -> frozenset[str]:
     return frozenset(records[max(records)].skipped_names if records else ())
 
 
+def _read_skipped_names(archive: Archive, directory: Path, public_keys: Sequence[bytes]) -> frozenset[str]:
+    """A bundle is inside a directory of copies, but beside an operator's, which overrides `omitted_names`."""
+    receipts = _read_directories(archive, [directory], public_keys).receipts
+    records = [r.restore for path, r in receipts.items() if r.restore and not path.is_relative_to(directory)]
+    return _list_skipped_names(receipts.values()) - {name for r in records for name in r.omitted_names}
+
+
 def _list_skipped_copies(archive: Archive, paths: Sequence[Path], public_keys: Sequence[bytes]) -> list[Path]:
     """Return those of the skipped `paths` that are copies. A cluster's own directory overrides a skip.
 
     A renamed directory of copies is identified by the `RestoreRecord` in it that skipped the receipt.
     """
     names = {
-        directory: _list_skipped_names(_read_directories(archive, [directory], public_keys).receipts.values())
+        directory: _read_skipped_names(archive, directory, public_keys)
         for directory in set(map(get_containing_directory, paths))
         if not is_copy_directory(directory)
     }
