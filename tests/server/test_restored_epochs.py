@@ -640,3 +640,37 @@ def test_copied_bundle_hides_no_skipped_change(cluster, description):
     else:
         with pytest.raises(InputError, match=f"a restore that skipped it: {description}"):
             cluster.restore_backup(cluster.create_backup("next"), operators=[0, 2])
+
+
+@pytest.mark.parametrize("is_old_format", [False, True])
+@pytest.mark.parametrize("is_end_in_backup", [False, True])
+def test_outdated_exclusion_of_a_restored_cluster_is_named(cluster, is_end_in_backup, is_old_format):
+    set_rollout(cluster, 0, site="north")
+    older_directory = cluster.create_backup()
+    set_rollout(cluster, 1, operator=1, site="north")
+    backup_directory = cluster.create_backup("newer") if is_end_in_backup else older_directory
+    cluster.restore_backup(older_directory, operators=[0])
+    set_rollout(cluster, 1)
+    if is_old_format:
+        downgrade_receipts(cluster)
+    with pytest.raises(InputError, match="may have lacked: the exclusion of site=north"):
+        cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--skip-failed-receipts")
+    assert cluster.read_state()[1] == [str({"site": "north"})]
+    set_rollout(cluster, 1, site="north")
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state()[1] == []
+
+
+@pytest.mark.parametrize("is_old_format", [False, True])
+def test_exclusion_that_a_restored_cluster_set_again_is_not_named(cluster, is_old_format):
+    set_rollout(cluster, 0, site="north")
+    backup_directory = cluster.create_backup()
+    set_rollout(cluster, 1, site="north")
+    cluster.restore_backup(backup_directory)
+    set_rollout(cluster, 0, site="north")
+    set_rollout(cluster, 1)
+    if is_old_format:
+        downgrade_receipts(cluster)
+    cluster.restore_backup(backup_directory)
+    assert cluster.read_state()[1] == [str({"site": "north"})]

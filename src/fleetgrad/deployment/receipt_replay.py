@@ -15,6 +15,7 @@ from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.coordinator.rollout import change_rollout, create_rollout
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.deployment.missed_receipts import (
+    describe_exclusion,
     find_ended_exclusions,
     find_lost_changes,
     find_lost_shares,
@@ -107,6 +108,8 @@ class _Replayer:
         self._outdated_values = defaultdict[str, set[object]](set)
         self._conflicts: list[str] = []
         self._unseen_exclusions: list[dict[str, str]] = []
+        self._ended_exclusions: set[str] = set()
+        self.outdated_exclusions: dict[str, Receipt] = {}
         self.enrolled_names: set[str] = set()
         self.revocation_count = 0
 
@@ -179,12 +182,25 @@ class _Replayer:
     def _append_rollout(self, rollout: Rollout, unix_time: float) -> None:
         append_body(self._archive, replace(rollout, key=self._rollout_key), unix_time)
 
+    def _record_outdated_exclusions(self, receipt: Receipt, rollout: Rollout) -> None:
+        """Record each ended exclusion that an epoch's first rollout has, unless its command set that."""
+        labels = receipt.rollout_labels
+        if labels is None and rollout.label_shares and not rollout.fraction:
+            labels = rollout.label_shares[0].labels  # a new exclusion is the first share
+        for exclusion in list_exclusions(rollout):
+            if exclusion != labels and (name := describe_exclusion(exclusion)) in self._ended_exclusions:
+                self.outdated_exclusions[name] = receipt
+        self._ended_exclusions.clear()
+
     def _set_rollout(self, rollout: Rollout, command_labels: dict[str, str] | None, unix_time: float) -> None:
-        seen_labels = list_exclusions(rollout) + (
+        named_labels = (
             _infer_command_labels(self._archive.state.rollout, rollout)
             if command_labels is None
             else [command_labels]
         )
+        for labels in named_labels:
+            self.outdated_exclusions.pop(describe_exclusion(labels), None)
+        seen_labels = list_exclusions(rollout) + named_labels
         self._append_rollout(rollout, unix_time)
         self._unseen_exclusions = [labels for labels in self._unseen_exclusions if labels not in seen_labels]
 
@@ -214,6 +230,7 @@ class _Replayer:
             )
             append_body(archive, quarantine, unix_time)
         if receipt.rollout:
+            self._record_outdated_exclusions(receipt, receipt.rollout)
             self._set_rollout(receipt.rollout, receipt.rollout_labels, unix_time)
         action = "revocation" if receipt.revoked_names else "release" if receipt.is_release else "quarantine"
         # A simulated fleet enrols itself at each run, and leaves no receipt of that.
@@ -225,6 +242,12 @@ class _Replayer:
         for labels in list_exclusions(rollout):
             if labels not in self._unseen_exclusions:
                 self._unseen_exclusions.append(labels)
+        self._ended_exclusions = {
+            describe_exclusion(labels)
+            for entry in self._archive.iterate_admin_entries()
+            if isinstance(entry.body, Rollout)
+            for labels in list_exclusions(entry.body)
+        } - set(map(describe_exclusion, self._unseen_exclusions))
         self._append_rollout(change_rollout(rollout, 0.0, {}, False, RESTORE_REASON), unix_time)
         if record and record.device_digest == compute_device_digest(self._archive):
             self._outdated_values.clear()  # its operators saw the current values
@@ -436,6 +459,7 @@ def replay_receipts(
             conflicts += [(receipt, text) for text in replayer.take_conflicts()]
         if not epoch_index:
             own_head_index = archive.head_index
+    conflicts += [(receipt, text) for text, receipt in replayer.outdated_exclusions.items()]
     replayer.append_unseen_exclusions(unix_time)
     source_version = find_rollback_source(archive, receipts)
     missed_changes = list(
