@@ -674,3 +674,14 @@ def test_exclusion_that_a_restored_cluster_set_again_is_not_named(cluster, is_ol
         downgrade_receipts(cluster)
     cluster.restore_backup(backup_directory)
     assert cluster.read_state()[1] == [str({"site": "north"})]
+
+
+def test_replayed_receipt_without_unix_time_hides_no_omitted_change(cluster):
+    backup_directory = cluster.create_backup()
+    for action in ("quarantine", "release"):
+        cluster.run_command("agents", action, "a")
+    downgrade_receipts(cluster)
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    cluster.run_command("agents", "quarantine", "a", operator=2)
+    with pytest.raises(InputError, match=r"a test or a clone.*: the quarantine of 'a'"):
+        cluster.restore_backup(backup_directory, operators=[0])

@@ -97,6 +97,16 @@ def _read_histories(
     return histories
 
 
+def _collect_receipted_values(
+    receipts: list[Receipt], label_keys: dict[str, set[str]]
+) -> dict[str, set[tuple[float, object]]]:
+    receipted_values = defaultdict[str, set[tuple[float, object]]](set)
+    for receipt in receipts:
+        for name, value in _iterate_values(receipt, label_keys):
+            receipted_values[name].add((receipt.unix_time, value))
+    return receipted_values
+
+
 def _has_original_time(change: _Change, receipted_values: set[tuple[float, object]]) -> bool:
     """A replay gives a receipt without `unix_time` that of its successor, which proves no order.
 
@@ -187,10 +197,7 @@ def _check_restore(
     for device in (device for receipt in receipts for device in receipt.enrolled_devices):
         label_keys.setdefault(device.name, set()).update(device.labels)
     histories = _read_histories(archive, entries, replay_indexes.stop, label_keys, receipts)
-    receipted_values = defaultdict[str, set[tuple[float, object]]](set)
-    for receipt in receipts:
-        for name, value in _iterate_values(receipt, label_keys):
-            receipted_values[name].add((receipt.unix_time, value))
+    receipted_values = _collect_receipted_values(receipts, label_keys)
     # An abandoned epoch has higher versions than the changes that followed it, so each is checked separately.
     indexes = {id(receipt): index for index, receipt in enumerate(receipts)}
     epochs = [sorted(epoch, key=lambda r: indexes[id(r)]) for epoch in split_into_epochs(receipts)]
@@ -307,8 +314,13 @@ def find_lost_changes(
         for receipt in epoch
         for name, value in _iterate_values(replace(receipt, rollout=None), label_keys)
     }
+    receipted_values = _collect_receipted_values(applied_receipts, label_keys)
     for name, (receipt, value) in last_values.items():
-        later_values = [c.value for c in histories[name] if c.unix_time > _get_max_unix_time(receipt)]
+        later_values = [
+            c.value
+            for c in histories[name]
+            if c.unix_time > _get_max_unix_time(receipt) and _has_original_time(c, receipted_values[name])
+        ]
         if value not in (histories[name][-1].value, *later_values):
             yield receipt, name
     rollback_times = {
