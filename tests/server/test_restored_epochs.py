@@ -685,3 +685,15 @@ def test_replayed_receipt_without_unix_time_hides_no_omitted_change(cluster):
     cluster.run_command("agents", "quarantine", "a", operator=2)
     with pytest.raises(InputError, match=r"a test or a clone.*: the quarantine of 'a'"):
         cluster.restore_backup(backup_directory, operators=[0])
+
+
+def test_skipped_change_that_a_later_restore_applied_is_named(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    cluster.run_command("agents", "quarantine", "a", operator=2)
+    cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
+    next_directory = cluster.create_backup("next")
+    cluster.restore_backup(backup_directory, operators=[0, 2])
+    copy_options = [text for path in cluster.root.glob("state/*/*/*/*") for text in ("--receipts", path)]
+    with pytest.raises(InputError, match="a restore that skipped it: the quarantine of 'a'"):
+        cluster.restore_backup(next_directory, *copy_options, operators=[0])

@@ -239,6 +239,12 @@ def _list_skipped_copies(archive: Archive, paths: Sequence[Path], public_keys: S
     ]
 
 
+def _list_later_applied_names(archive: Archive, bundled_names: frozenset[tuple[int, str]]) -> set[str]:
+    """Return the receipts that the newest restore in `bundled_names` applied, if it follows `archive`."""
+    max_version = max((version for version, _ in bundled_names), default=0)
+    return {name for version, name in bundled_names if version == max_version > archive.state.version}
+
+
 def collect_receipts(
     archive: Archive, source: BackupSource | None, directories: Sequence[Path], public_keys: Sequence[bytes]
 ) -> ReceiptFiles:
@@ -279,7 +285,9 @@ def collect_receipts(
     # A restore's own receipt is only a stop, which is safe to apply.
     receipts |= {path: r for path, r in copies.items() if r.restore and path.name not in skipped_names}
     # One directory of copies has the receipts of every cluster that used its path.
-    skipped_paths = [path for path in receipts if path.name in skipped_names]
+    omitted_names = skipped_names & {name for record in records for name in record.omitted_names}
+    unapplied_names = skipped_names - (omitted_names & _list_later_applied_names(archive, bundled_names))
+    skipped_paths = [path for path in receipts if path.name in unapplied_names]
     omitted_receipts = {path: r for path, r in copies.items() if path not in receipts} | {
         path: receipts[path] for path in _list_skipped_copies(archive, skipped_paths, all_keys)
     }
@@ -290,7 +298,7 @@ def collect_receipts(
         omitted_receipts,
         skipped_names,
         bundled_names | bundled_copy_names,
-        skipped_names & {name for record in records for name in record.omitted_names},
+        omitted_names,
     )
 
 
