@@ -444,7 +444,10 @@ def format_titled_table(title, meter, column="value"):
     return f"Usage in kWh\n{title}\nmeter,start,{column}\n{rows}"
 
 
-@pytest.mark.parametrize("title", ["Channel 1 kW", "Unit of measure,kilowatts"])
+@pytest.mark.parametrize(
+    "title",
+    ["Channel 1 kW", "Unit of measure,kilowatts", "Channel,1 (kW)", "Customer: Bakery; values shown as KW"],
+)
 def test_power_in_a_later_title_needs_the_unit_of_the_rows(read_text, title):
     text = format_titled_table("Site 1", "a") + format_titled_table(title, "b")
     with pytest.raises(InputError, match="differs from the first table's"):
@@ -460,3 +463,8 @@ def test_name_or_address_is_not_a_power(read_text, title, column):
     for first_title, second_title in [(title, "Site 2"), ("Site 1", title)]:
         text = format_titled_table(first_title, "a", column) + format_titled_table(second_title, "b", column)
         assert read_text(text).names == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="heading-1: an amount may be a channel's number")
+def test_power_in_a_footer_is_not_the_unit_of_a_table(read_text):
+    assert read_text(format_titled_table("Site 1", "a") + "Peak demand 4.2 kW\n").names == ["a"]

@@ -15,8 +15,12 @@ _PERIOD = (
 )
 _POWER_NAME = r"(?:(k)ilo|(m)ega)?watt"
 _INCLUSION = r"(?:(?:in|ex)[ck]\w*|ex|with|without|before|after|plus|less|net|netto|brutto|ttc|ht)"
-_TAX_QUALIFIER = rf"(?i: {_INCLUSION}\.?(?: (?:vat|gst|tax|mwst|moms|btw)\.?)?{_PER})"
-_CUSTOMER_LINE = r"(?im)^\W*(?:(?:(?:customer|account|service|site|billing) )?(?:name|address)|customer)\b.*"
+_TAX_QUALIFIER = rf"(?i: {_INCLUSION}\b[a-z. ]*(?:/|\b(?:per|{_FOREIGN_PER}) ))"
+_OTHER_CHARGE = r"\b(?:levy|levies|surcharges?|rebates?)\b"
+_CUSTOMER_FIELD = (
+    r"(?im)^\W*(?:(?:(?:customer|account|service|site|billing) )?(?:name|address)|customer)\b"
+    r"[^\w\n]*[^,;\t\n]*"
+)
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
 _SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
@@ -70,7 +74,7 @@ def abbreviate_energy_units(text: str) -> str:
 
 def find_meter_units(title: str) -> list[str]:
     """Return the lowercase symbol of each energy or power in `title`, except in a name or an address."""
-    text = abbreviate_energy_units(re.sub(_CUSTOMER_LINE, "", title)).lower()
+    text = abbreviate_energy_units(re.sub(_CUSTOMER_FIELD, "", title)).lower()
     return re.findall(r"(?<![^\W_])[km]?wh?(?![^\W_])", re.sub(rf"\b{_POWER_NAME}s?\b", r"\1\2w", text))
 
 
@@ -83,7 +87,9 @@ def _applies_to_rows(prefix: str, phrase: str, suffix: str, labels: str) -> bool
         or re.match(r"(?i)[(\[](?!.*wh)", phrase)  # "(cents)" can follow any charge
         or phrase.lower() in ("wh", "mwh")
         or re.search(r"(?i)\b(feed.?in|export (rate|tariff)s?)\b", prefix)
-        or re.match(rf"(?i)(?!.*\b({labels}|{_INCLUSION})\b).*\b(levy|levies|surcharges?|rebates?)\b", prefix)
+        or re.match(
+            rf"(?i)(?!.*\b({labels})\b|.*\w\W+{_INCLUSION}\b.*{_OTHER_CHARGE}).*{_OTHER_CHARGE}", prefix
+        )
         or re.match(r"(?i)\W*(is |are )?(not included|excluded)\W*$", suffix)
         or (not phrase.lower().endswith("wh") and re.match(f"(?i){_OTHER_DENOMINATOR}", suffix))
     )

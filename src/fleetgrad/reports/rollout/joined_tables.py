@@ -29,9 +29,12 @@ def refuse_different_tables(
         "|".join([roles["energy"], METER_SCHEMA.patterns["energy"]]),
     )
     cells = pl.exclude("#line")
-    rows = rows.filter(~pl.col(time_name).fill_null("").str.contains(_TIME_PATTERN))
     is_unit_in_title = not (
         format_unit or "unit" in roles or find_meter_units(header.headers[roles["energy"]])
+    )
+    times = pl.col(time_name).fill_null("").str
+    rows = rows.filter(
+        ~times.contains(_TIME_PATTERN) | times.contains(r"(?i)\b[km]?wh?\b") & is_unit_in_title
     )
     first_statements = _find_statements(header.title, is_unit_in_title)
     for line_number, *texts in (
