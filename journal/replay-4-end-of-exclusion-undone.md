@@ -11,4 +11,6 @@ With `--skip-failed-receipts`, the devices stay excluded until the operator ends
 `test_exclusion_that_a_restored_cluster_set_again_is_not_named` guards against a needless refusal.
 
 **Cost.** If the restored cluster set the exclusion again, but only the receipt of its next rollout is passed, the restore names it too.
-A receipt of 0.6.0 with the fleet's share at 0 and the exclusion first equals that of a command that set it, and counts as one.
+
+**Still open.** A receipt of 0.6.0 with the fleet's share at 0 and the exclusion first equals that of a command that set it, and counts as one.
+Those devices stay excluded without a message. `test_outdated_exclusion_in_a_stop_without_rollout_labels_is_named` is expected to fail.

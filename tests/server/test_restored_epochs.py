@@ -697,3 +697,17 @@ def test_skipped_change_that_a_later_restore_applied_is_named(cluster):
     copy_options = [text for path in cluster.root.glob("state/*/*/*/*") for text in ("--receipts", path)]
     with pytest.raises(InputError, match="a restore that skipped it: the quarantine of 'a'"):
         cluster.restore_backup(next_directory, *copy_options, operators=[0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="replay-4: the receipt equals that of an exclusion"
+)
+def test_outdated_exclusion_in_a_stop_without_rollout_labels_is_named(cluster):
+    set_rollout(cluster, 0, site="north")
+    backup_directory = cluster.create_backup()
+    set_rollout(cluster, 1, operator=1, site="north")
+    cluster.restore_backup(backup_directory, operators=[0])
+    set_rollout(cluster, 0)
+    downgrade_receipts(cluster)
+    with pytest.raises(InputError, match="the exclusion of site=north"):
+        cluster.restore_backup(backup_directory)
