@@ -13,9 +13,14 @@ In one run with rounds of 1 s, `max_version_lag` 60 and 9 to 11 s each way, 1 of
 
 ## Why it is open
 
-No fix was attempted: it was reported minutes before the last change to the product.
 Removing or shortening the wait restores counter-2, in which the cluster counts an acting device as stopped. That is a wrong answer, and `STALE` is not.
-The likeliest fix is to save the round trip in `state`, so that a slow link gets no early retries.
+
+Two prototypes were each run once against a scripted gateway with a round trip of 4 s, where `fetch` takes 12.5 s if the replies to its retries are lost. Neither was kept.
+
+| Attempt | Gain | Why it fails |
+|---|---|---|
+| Print the version before the wait | The line appears after 4.0 s | With a rollback in the reply to the retry, it printed the rolled-back version with `may_act: true`. Firmware that reads the last line gains nothing: the exit was still at 12.3 to 12.5 s |
+| Save the round trip in `state`, and delay the next fetch's first retry by twice that | The second slow fetch takes 4.1 s | It also delays failover. After the link recovered and one reply was lost, a fetch with `--timeout-seconds 8` failed, where it now takes 1.2 s. A stop would arrive that much later. The first slow fetch still took 12.4 s |
 
 ## Test
 

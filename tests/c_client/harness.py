@@ -124,6 +124,9 @@ class CDevice(ExitStack):
         datagram, address = self._socket.recvfrom(2048)
         return list(self.gateway.exchange_datagram(datagram)), address
 
+    def wait_for_request(self):
+        assert select.select([self._socket], [], [], TIMEOUT_SECONDS)[0]
+
     def discard_requests(self):
         while select.select([self._socket], [], [], 0)[0]:
             self._socket.recv(2048)

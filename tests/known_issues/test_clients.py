@@ -26,6 +26,7 @@ from tests.c_client.test_program import (
     roll_back_policy,
     start_waiting_submit,
 )
+from tests.c_client.test_retries_in_flight import terminate_fetch_after_rollback
 from tests.c_client.test_rollback_progress import fail_after_download, fetch_with_one_reply
 
 
@@ -194,3 +195,11 @@ def test_retries_do_not_delay_a_c_fetch_on_a_link_that_was_slow_before(c_device)
         c_device.send_replies(*replies)
         assert process.wait(exit_timeout_seconds) == 0
         c_device.discard_requests()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, reason="marker-2: after a rollback, SIGTERM during the wait discards the result"
+)
+def test_c_fetch_prints_its_download_after_a_rollback_despite_sigterm(c_device):
+    assert "version" in terminate_fetch_after_rollback(c_device).lines[-1]

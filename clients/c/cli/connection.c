@@ -16,6 +16,8 @@ enum {
     MAX_POLL_MILLISECONDS = 60000,
     /* The part of `timeout_seconds` that wait_for_last_reply leaves for writing the result. */
     EXIT_MARGIN_MILLISECONDS = 1000,
+    /* Exceeds the capacity of a default socket buffer, and bounds apply_queued_replies during a flood. */
+    MAX_QUEUED_DATAGRAM_COUNT = 4096,
     /* A fetch that ends this soon after a stop prints only its result. */
     FETCH_STOP_DELAY_MILLISECONDS = 10000,
     /* After this many new cookies in one exchange, the address is assumed to change with every request. */
@@ -225,10 +227,10 @@ static void update_lease(udp_connection *connection, const sent_request *sent, c
     }
 }
 
-/* Returns the next answered request that is not cancelled, or NULL at `end_time`. */
+/* Returns the next answered request that is not cancelled, or NULL at `end_time` or a deferred SIGTERM. */
 static const sent_request *receive_reply(udp_connection *connection, int64_t end_time, fg_reply *reply) {
     const sent_request *sent;
-    for (int timeout; (timeout = compute_poll_timeout(connection, end_time)) > 0;) {
+    for (int timeout; !is_termination_pending() && (timeout = compute_poll_timeout(connection, end_time)) > 0;) {
         timeout = print_due_stop(connection, timeout);
         unlock_store(connection->store);
         int ready_count = poll(connection->sockets, 2, timeout);
@@ -249,6 +251,17 @@ static const sent_request *receive_reply(udp_connection *connection, int64_t end
     return NULL;
 }
 
+/* Updates the lease from the replies that have already arrived, as during a pause of the process. */
+static void apply_queued_replies(udp_connection *connection) {
+    const sent_request *sent;
+    fg_reply reply;
+    for (size_t count = 0; count < MAX_QUEUED_DATAGRAM_COUNT && poll(connection->sockets, 2, 0) != 0; count++)
+        for (size_t index = 0; index < 2; index++)
+            if (connection->sockets[index].revents &&
+                (sent = read_reply(connection, connection->sockets[index].fd, &reply)))
+                update_lease(connection, sent, &reply);
+}
+
 void wait_for_last_reply(udp_connection *connection) {
     if (!connection->sent_count)
         return;
@@ -260,8 +273,10 @@ void wait_for_last_reply(udp_connection *connection) {
     connection->deadline = INT64_MAX; /* A pause of the process must not discard a complete result. */
     fg_reply reply;
     while (connection->highest_served_counter < last->counter && connection->lease.stop_time == stop_time)
-        if (!receive_reply(connection, end_time, &reply))
+        if (!receive_reply(connection, end_time, &reply)) {
+            apply_queued_replies(connection);
             break;
+        }
     connection->deadline = deadline;
 }
 

@@ -59,8 +59,8 @@ void cancel_requests(udp_connection *connection);
 void exchange_request(udp_connection *connection, fg_request *request, reply_handler *handle_reply,
                       void *context);
 
-/* The cluster counts its reply to the highest counter as delivered. Waits for that reply, a stop, or the
- * last request's timeout. It sends nothing, and returns before `timeout_seconds` expire. */
+/* The cluster counts its reply to the highest counter as delivered. Waits for that reply, a stop, a deferred
+ * SIGTERM or the last request's timeout. It sends nothing, and returns before `timeout_seconds` expire. */
 void wait_for_last_reply(udp_connection *connection);
 
 /* Cancels all requests, and waits. */

@@ -118,8 +118,13 @@ fetch_result fetch_policy(udp_connection *connection) {
         size_t part_count = update_policy(connection);
         if (part_count > result.part_count)
             result.part_count = part_count;
-        if (fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds()))
+        if (fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds())) {
+            /* SIGTERM ends only the wait, except after a rollback: the caller may discard the result, and the
+             * permission marker would then apply to its rolled-back parameters. */
+            set_termination_deferred(!connection->rollback_reply_count);
             wait_for_last_reply(connection);
+            set_termination_deferred(is_termination_pending());
+        }
         /* After a reply with ROLLED_BACK, the download is only a base: its target may be rolled back. */
         if (connection->rollback_reply_count == rollback_reply_count) {
             bool has_lease = fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds());
@@ -128,6 +133,7 @@ fetch_result fetch_policy(udp_connection *connection) {
                 break;
             attempt_count++;
         }
+        set_termination_deferred(false);
         sleep_milliseconds(connection, 1); /* Only a request that is sent after the stop renews the lease. */
     }
     result.is_rolled_back = connection->rollback_reply_count;

@@ -13,8 +13,13 @@
 #include <unistd.h>
 
 static const char *_Atomic error_result;
+static volatile sig_atomic_t is_sigterm_deferred, is_sigterm_pending;
 
 static void handle_termination(int signal_number) {
+    if (signal_number == SIGTERM && is_sigterm_deferred) {
+        is_sigterm_pending = true;
+        return;
+    }
     const char *line = error_result;
     if (line && (write(STDOUT_FILENO, line, strlen(line)) < 0 || write(STDOUT_FILENO, "\n", 1) < 0))
         _Exit(EXIT_FAILURE);
@@ -22,12 +27,29 @@ static void handle_termination(int signal_number) {
     raise(signal_number);
 }
 
-void set_error_result(const char *line) {
-    error_result = line;
+static void install_termination_handler(void) {
+    struct sigaction action = {.sa_handler = handle_termination, .sa_flags = SA_RESTART}, old_action;
+    sigemptyset(&action.sa_mask);
     const int signal_numbers[] = {SIGINT, SIGTERM};
     for (size_t index = 0; index < 2; index++)
-        if (signal(signal_numbers[index], handle_termination) == SIG_IGN)
-            signal(signal_numbers[index], SIG_IGN);
+        if (sigaction(signal_numbers[index], NULL, &old_action) == 0 && old_action.sa_handler != SIG_IGN)
+            sigaction(signal_numbers[index], &action, NULL);
+}
+
+void set_error_result(const char *line) {
+    error_result = line;
+    install_termination_handler();
+}
+
+void set_termination_deferred(bool is_deferred) {
+    is_sigterm_deferred = is_deferred;
+    install_termination_handler();
+    if (!is_deferred && is_sigterm_pending)
+        raise(SIGTERM);
+}
+
+bool is_termination_pending(void) {
+    return is_sigterm_pending;
 }
 
 void exit_with_error(const char *format, ...) {

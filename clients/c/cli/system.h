@@ -14,6 +14,11 @@ void report_file_error(const char *operation, const char *path, bool is_required
 /* Sets a line that exit_with_error, SIGINT and SIGTERM print on standard output. NULL clears it. */
 void set_error_result(const char *line);
 
+/* While `is_deferred`, SIGTERM only becomes pending. A pending one ends the process once it is false. */
+void set_termination_deferred(bool is_deferred);
+
+bool is_termination_pending(void);
+
 void *allocate_zeroed(size_t count, size_t element_size);
 
 /* Returns the content of a file, followed by a zero byte. The caller frees it. */
