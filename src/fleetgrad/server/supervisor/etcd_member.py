@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 import shutil
 import time
@@ -29,7 +28,6 @@ from fleetgrad.server.supervisor.etcd_probes import (
 )
 from fleetgrad.server.supervisor.markers import Marker, MarkerStore
 from fleetgrad.server.supervisor.member_hosts import replace_unresolvable_urls, restore_peer_urls
-from fleetgrad.server.supervisor.member_lists import find_outdated_voters
 from fleetgrad.server.supervisor.membership import (
     Rejoiner,
     adopt_identity,
@@ -278,9 +276,6 @@ class EtcdMember:
             if foreign_names:
                 detail += f"; replicas={foreign_names} have data of another cluster (docs/recovery.md)"
             return ReplicaState.WAITING, detail
-        if self._rejoiner.has_replaced_urls and self._wal.member_id:
-            with contextlib.suppress(EtcdError):
-                await self._rejoiner.restore_urls(self._connect_to_quorum(peers))
         if self.report.etcd_role is not _get_role(status):
             return ReplicaState.NO_QUORUM, "etcd has a leader, but stores no entry; check its disk and links"
         if status is None or is_blocked:
@@ -577,12 +572,8 @@ class EtcdMember:
             if await etcd.confirm_revision(REQUEST_TIMEOUT_SECONDS) == EMPTY_REVISION:
                 # A rejoin writes keys, and `find_log_loss` initializes the log only in an empty database.
                 return f"{reason}; the other replicas must initialize the log"
-            peer_urls = await self._rejoiner.add_new_identity(
-                etcd,
-                [peer.name for peer in peers],
-                list_stalled_names(peers),
-                functools.partial(find_outdated_voters, self._session, peers, self._config.majority_count),
-            )
+            stalled_names = list_stalled_names(peers)
+            peer_urls = await self._rejoiner.add_new_identity(etcd, [p.name for p in peers], stalled_names)
             self._watchdog.clear_failures()
             marker = replace(marker, initial_member_disk_ids=[])
         if action is not Action.RESUME:

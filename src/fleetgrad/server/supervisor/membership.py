@@ -7,7 +7,7 @@ idempotent, and a crash between steps restarts them. Every removal goes through 
 
 import itertools
 import time
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.errors import FleetgradError
@@ -60,18 +60,6 @@ async def _release_address(
     await etcd.set_peer_url(member.id, _format_moved_url(member))
 
 
-async def _restore_moved_urls(
-    etcd: EtcdClient, config: ReplicaConfig, members: Sequence[MemberRecord]
-) -> None:
-    """A peer that lost its URL may not reach the leader, and so cannot always set the new one itself."""
-    owner_names = find_owner_names(members, config)
-    used_urls = {member.peer_urls[0] for member in members}
-    for member, peer in itertools.product(members, config.peers):
-        has_moved = owner_names[member.id] == peer.name and member.peer_urls == [_format_moved_url(member)]
-        if has_moved and format_peer_url(peer) not in used_urls:
-            await etcd.set_peer_url(member.id, format_peer_url(peer))
-
-
 def _find_surplus_voter(
     members: Sequence[MemberRecord], config: ReplicaConfig, own_id: int | None = None
 ) -> MemberRecord | None:
@@ -104,7 +92,6 @@ class Rejoiner:
         self._config = config
         self._progress_times: dict[int, float] = {}
         """By the ID of another replica's non-voter."""
-        self.has_replaced_urls = False
 
     def _may_be_catching_up(self, member: MemberRecord, is_stalled: bool) -> bool:
         """The timeout covers the time between the addition of a member and the start of its process."""
@@ -113,11 +100,7 @@ class Rejoiner:
         return time.monotonic() - self._progress_times[member.id] < _REJOIN_STALL_TIMEOUT_SECONDS
 
     async def add_new_identity(
-        self,
-        etcd: EtcdClient,
-        reachable_names: Collection[str],
-        stalled_names: Collection[str],
-        find_outdated: Callable[[Sequence[MemberRecord], int], Awaitable[list[MemberRecord]]] | None = None,
+        self, etcd: EtcdClient, reachable_names: Collection[str], stalled_names: Collection[str]
     ) -> dict[str, str]:
         """Add a non-voting member for this replica, and return every member's peer URL by name.
 
@@ -125,7 +108,6 @@ class Rejoiner:
             etcd: A peer's member that has a quorum.
             reachable_names: The peers whose supervisors answer.
             stalled_names: Those of them that cannot complete a rejoin at present.
-            find_outdated: Returns those of the members whose own lists may lack the given member ID.
         """
         config = self._config
         members = await complete_removal(etcd)
@@ -140,30 +122,16 @@ class Rejoiner:
                 if surplus := _find_surplus_voter(members, config, member.id):
                     members = await remove_member_if_unchanged(etcd, surplus.id, members)
                 members = await remove_member_if_unchanged(etcd, member.id, members)
-        is_first_attempt = False
         for member in members:
             if not member.is_learner and owner_names[member.id] == config.name:
-                retired_url = _format_retired_url(config.name, member)
-                is_first_attempt |= member.peer_urls != [retired_url]
-                await etcd.set_peer_url(member.id, retired_url)
+                await etcd.set_peer_url(member.id, _format_retired_url(config.name, member))
             elif not member.is_learner and member.peer_urls == [format_peer_url(config.address)]:
                 await _release_address(etcd, config, member, owner_names[member.id])
         peer_url = format_peer_url(config.address)
-        members = await etcd.add_learner(peer_url)
-        urls = {member.id: member.peer_urls[0] for member in members}
-        # etcd exits unless a peer's list has these URLs, so a newly retired URL excludes the old voter's ID.
-        if find_outdated and not is_first_attempt:
-            learner_id = next((member.id for member in members if member.peer_urls == [peer_url]), 0)
-            for member in await find_outdated(members, learner_id):
-                urls[member.id] = _format_moved_url(member)
-                self.has_replaced_urls = True
-                await etcd.set_peer_url(member.id, urls[member.id])
-        return {config.name if url == peer_url else f"{member_id:x}": url for member_id, url in urls.items()}
-
-    async def restore_urls(self, etcd: EtcdClient) -> None:
-        """Call it as soon as the new member has its ID: a voter without a URL receives no snapshot."""
-        await _restore_moved_urls(etcd, self._config, await etcd.list_members())
-        self.has_replaced_urls = False
+        return {
+            config.name if member.peer_urls == [peer_url] else f"{member.id:x}": member.peer_urls[0]
+            for member in await etcd.add_learner(peer_url)
+        }
 
 
 async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int) -> bool:
@@ -197,6 +165,13 @@ async def adopt_identity(etcd: EtcdClient, config: ReplicaConfig, member_id: int
     elif own.peer_urls != [peer_url]:
         await etcd.set_peer_url(member_id, peer_url)
     else:
-        await _restore_moved_urls(etcd, config, members)
+        # A peer that lost its URL may not reach the leader, and so cannot always set the new one itself.
+        used_urls = {member.peer_urls[0] for member in members}
+        for member, peer in itertools.product(members, config.peers):
+            has_moved = owner_names[member.id] == peer.name and member.peer_urls == [
+                _format_moved_url(member)
+            ]
+            if has_moved and format_peer_url(peer) not in used_urls:
+                await etcd.set_peer_url(member.id, format_peer_url(peer))
         return await confirm_voter(etcd, member_id)
     return False

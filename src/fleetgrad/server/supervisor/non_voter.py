@@ -1,11 +1,11 @@
 """Noticing that the quorum was lost during this replica's rejoin, so that its member cannot help to elect."""
 
+import asyncio
 import time
 from collections.abc import Sequence
 
 import aiohttp
 
-from fleetgrad.server.supervisor.member_lists import fetch_member_list
 from fleetgrad.server.supervisor.reports import ReplicaReport
 from fleetgrad.storage.etcd_client import REQUEST_TIMEOUT_SECONDS
 
@@ -16,14 +16,16 @@ _CONFIRMATION_SECONDS = 10.0
 class NonVoterDetector:
     def __init__(self, session: aiohttp.ClientSession, peer_url: str) -> None:
         """`peer_url` is the local member's, which lists the members without a quorum."""
-        self._session, self._url = session, peer_url
+        self._session, self._url = session, f"{peer_url}/members"
         self._start_time: float | None = None
 
     async def _is_absent_from_voters(self, member_id: int) -> bool:
-        members = await fetch_member_list(self._session, self._url, REQUEST_TIMEOUT_SECONDS)
-        if members is None:
+        try:
+            async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS), self._session.get(self._url) as response:
+                members = await response.json()
+        except (aiohttp.ClientError, OSError):
             return False
-        return all(member["id"] != member_id or member.get("isLearner") for member in members)
+        return all(member["id"] != member_id or member.get("isLearner") for member in members or ())
 
     async def detect_non_voter(
         self, member_id: int, own: ReplicaReport, peers: Sequence[ReplicaReport]
