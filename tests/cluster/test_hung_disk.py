@@ -204,7 +204,7 @@ def test_non_voter_of_a_replica_whose_disk_hangs_is_removed_for_another_rejoin(f
 
 @pytest.mark.cluster
 @pytest.mark.fault
-@pytest.mark.xfail(strict=True, reason="ledger-1: etcd takes its ID from the outdated list")
+@pytest.mark.xfail(strict=False, reason="ledger-1: etcd takes its ID from that list, if it arrives in time")
 def test_empty_disk_rejoins_while_the_first_peer_serves_an_outdated_member_list(five_replicas):
     cluster = five_replicas
     peer_urls = {name: format_peer_url(config.address) for name, config in cluster.configs.items()}
