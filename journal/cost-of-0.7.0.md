@@ -31,3 +31,15 @@ All three ran again in the same way after the later fixes:
 In 2 of the 12 failovers of 03413cf, and none of dba63b6, the round paused (203 rows of 213 required, and 187 of 205), so the version came with the next one.
 The rounds of this benchmark last 2.5 s, so a failover takes most of one. The likely cause is the higher adversary bound of [learning-1](learning-1-chosen-slots.md).
 At up to four times real time, with a small policy and 1,500 or 3,000 agents, a model tester saw no pause in 57 failovers. The worst delay was 2.28 s, on overloaded cores.
+
+A last comparison had no warm-up run:
+
+| Median (range) | dba63b6 | 615da67 |
+|---|---|---|
+| Submissions a second | 11,650 (10,930 to 12,660) | 10,640 (5 to 10,960) |
+| Round p99, seconds | 0.253 (0.250 to 0.314) | 0.354 (0.299 to 0.417) |
+| Worst delay of a version, seconds | 2.01 (1.91 to 6.52) | 1.98 (1.90 to 2.57) |
+
+No failover paused a round. In the first pair of runs, the virtual CPUs waited 479 and 250 s for their host, against at most 8 s in the others.
+That pair has the 6.52 s, and the ingest run that committed only one version, with 25 submissions. Its cause was not isolated.
+The learner limited every ingest run of 615da67, and none of dba63b6.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -153,3 +154,59 @@ def test_sigterm_during_the_wait_leaves_a_rollback_for_the_next_fetch(device):
     result = terminate_fetch_after_rollback(device)
     assert (result.status, has_permission_file(device)) == (-signal.SIGTERM, False)
     assert fetch_policy(device)["is_rolled_back"]
+
+
+def queue_stop_behind_last_reply(device):
+    """Return a paused fetch. Its socket has the reply to its retry, and then a stop for its first request."""
+    process = device.start_command("fetch")
+    device.wait_for_request()
+    first_request = device._socket.recv(2048)
+    replies, address = device.take_replies()
+    pause_process(process)
+    commit_command(device, "stop")
+    device.send_replies([*replies, *device.gateway.exchange_datagram(first_request)], address)
+    return process
+
+
+def test_fetch_reads_a_stop_that_is_queued_behind_the_last_reply(device):
+    process = queue_stop_behind_last_reply(device)
+    process.send_signal(signal.SIGCONT)
+    assert not device.wait_for_result(process).lines[-1]["may_act"]
+    assert not has_permission_file(device)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="signal-2: SIGTERM ends the process at once")
+def test_terminated_fetch_reads_a_queued_stop(device):
+    process = queue_stop_behind_last_reply(device)
+    process.terminate()
+    process.send_signal(signal.SIGCONT)
+    process.wait(TIMEOUT_SECONDS)
+    assert not has_permission_file(device)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="signal-3: a pause extends the wait")
+def test_pause_does_not_count_as_round_trip_time(device):
+    process = device.start_command("fetch")
+    replies = device.take_replies()
+    device.wait_for_request()
+    pause_process(process)
+    device.send_replies(*replies)
+    time.sleep(10)
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(4) == 0
+
+
+@pytest.mark.fault
+def test_sigterm_ends_a_command_with_pid_1(device, tmp_path):
+    wrapper_path = tmp_path / "run-as-pid-1"
+    wrapper_path.write_text(
+        f'#!/bin/sh\nexec unshare --map-root-user --pid --kill-child "{device._program}" "$@"'
+    )
+    wrapper_path.chmod(0o700)
+    device._program = wrapper_path
+    process = device.start_command("fetch")
+    commit_before_retry(device, "rollback")
+    device.wait_for_request()
+    os.kill(int(Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()), signal.SIGTERM)
+    assert process.wait(10) == 128 + signal.SIGTERM

@@ -58,3 +58,14 @@ def test_note_in_a_title_does_not_scale_the_prices(tmp_path):
 @pytest.mark.xfail(strict=True, raises=InputError, reason="period-3: Ct may mean cents")
 def test_street_in_a_title_is_not_a_subunit(tmp_path):
     assert read_price_factor(tmp_path, "Tariff for Oak Ct. ($/kWh)") == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="preamble-4, preamble-5: the unit counts as doubtful"
+)
+@pytest.mark.parametrize(
+    ("title", "expected_factor"),
+    [("Tariff C incl. VAT in EUR/kWh", 1), ("Including taxes and levies (ct/kWh)", 0.01)],
+)
+def test_included_tax_in_a_title_is_not_another_amount(tmp_path, title, expected_factor):
+    assert read_price_factor(tmp_path, title) == expected_factor

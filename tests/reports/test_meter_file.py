@@ -468,3 +468,22 @@ def test_name_or_address_is_not_a_power(read_text, title, column):
 @pytest.mark.xfail(strict=True, raises=InputError, reason="heading-1: an amount may be a channel's number")
 def test_power_in_a_footer_is_not_the_unit_of_a_table(read_text):
     assert read_text(format_titled_table("Site 1", "a") + "Peak demand 4.2 kW\n").names == ["a"]
+
+
+@pytest.mark.parametrize("title", ["Name,WH BAKERY", "Name,CITY (KW) REALTY", 'Address,"40 DOCK RD, WH 3"'])
+def test_later_name_or_address_does_not_contradict_the_unit_of_the_header(read_text, title):
+    text = format_titled_table("Site 1", "a", "kwh") + format_titled_table(title, "b", "kwh")
+    assert read_text(text).names == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="preamble-2, preamble-3: W may be the unit")
+@pytest.mark.parametrize("title", ['Address,"Suite 4, 12 W Main St"', "Site,12 W Main St"])
+def test_other_addresses_are_not_a_power(read_text, title):
+    assert read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b")).names == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="preamble-6: the line is skipped")
+@pytest.mark.parametrize("title", ["Customer: Bakery - values shown as KW", "Channel,1 (kilowatts)"])
+def test_power_after_a_name_or_a_number_is_refused(read_text, title):
+    with pytest.raises(InputError):
+        read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b"))

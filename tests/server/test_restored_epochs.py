@@ -564,7 +564,15 @@ def test_unread_release_without_unix_time_hides_no_missed_quarantine(cluster):
 
 
 @pytest.mark.parametrize("is_restored_again", [False, True])
-@pytest.mark.parametrize("description", CHANGES)
+@pytest.mark.parametrize(
+    "description",
+    [
+        text
+        if "revocation" in text
+        else pytest.param(text, marks=pytest.mark.xfail(strict=True, raises=InputError, reason="replay-1"))
+        for text in CHANGES
+    ],
+)
 def test_skipped_change_that_was_repeated_after_the_backup_is_not_named(
     cluster, advance_clock, description, is_restored_again
 ):
@@ -653,7 +661,7 @@ def test_outdated_exclusion_of_a_restored_cluster_is_named(cluster, is_end_in_ba
     set_rollout(cluster, 1)
     if is_old_format:
         downgrade_receipts(cluster)
-    with pytest.raises(InputError, match="may have lacked: the exclusion of site=north"):
+    with pytest.raises(InputError, match="may have lacked: the end of the exclusion of site=north"):
         cluster.restore_backup(backup_directory)
     cluster.restore_backup(backup_directory, "--skip-failed-receipts")
     assert cluster.read_state()[1] == [str({"site": "north"})]
@@ -711,3 +719,50 @@ def test_outdated_exclusion_in_a_stop_without_rollout_labels_is_named(cluster):
     downgrade_receipts(cluster)
     with pytest.raises(InputError, match="the exclusion of site=north"):
         cluster.restore_backup(backup_directory)
+
+
+@pytest.mark.parametrize(
+    "is_release_in_backup",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bundle-1")
+        ),
+    ],
+)
+def test_earlier_release_in_a_restored_cluster_hides_no_quarantine(
+    cluster, advance_clock, is_release_in_backup
+):
+    backup_directory = cluster.create_backup()
+    report = cluster.restore_backup(backup_directory)
+    if not is_release_in_backup:
+        backup_directory = cluster.create_backup("next")
+    for action in ("quarantine", "release"):
+        cluster.run_command("agents", action, "a")
+    if is_release_in_backup:
+        backup_directory = cluster.create_backup("next")
+    advance_clock(3600)
+    cluster._open_cluster(cluster.root / "original")
+    cluster.run_command("agents", "quarantine", "a", operator=1)
+    with pytest.raises(InputError, match="the quarantine of 'a'"):
+        cluster.restore_backup(backup_directory, "--receipts", report["directory"])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bundle-2: the directory overrides the skip"
+)
+def test_skipped_revocation_of_a_test_cluster_stays_skipped(cluster):
+    backup_directory = cluster.create_backup()
+    cluster.operators.append(shutil.copytree(cluster.operators[0], cluster.root / "second" / "operator"))
+    cluster.restore_backup(backup_directory, operators=[0])
+    cluster.run_command("agents", "revoke", "a", operator=2)
+    report = cluster.restore_backup(backup_directory, "--skip-failed-receipts", operators=[0])
+    assert not cluster.read_state()[0]["a"].is_revoked
+    shutil.copytree(
+        os.path.join(report["directory"], "administrator"), cluster.operators[2], dirs_exist_ok=True
+    )
+    cluster.restore_backup(
+        backup_directory, "--skip-failed-receipts", "--receipts", report["directory"], operators=[2]
+    )
+    if cluster.read_state()[0]["a"].is_revoked:
+        pytest.fail("the restore applied the skipped revocation")

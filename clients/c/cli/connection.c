@@ -50,12 +50,16 @@ void cancel_requests(udp_connection *connection) {
         connection->in_flight[index].is_cancelled = true;
 }
 
+static void apply_queued_replies(udp_connection *connection);
+
 /* Returns the timeout of one poll towards `end_time`: 0 once that has passed. */
-static int compute_poll_timeout(const udp_connection *connection, int64_t end_time) {
+static int compute_poll_timeout(udp_connection *connection, int64_t end_time) {
     int64_t now = get_monotonic_milliseconds();
-    if (now >= connection->deadline)
+    if (now >= connection->deadline) {
+        apply_queued_replies(connection);
         exit_with_error("timeout_seconds=%" PRIu32 " expired (%s); it is safe to repeat the command",
                         connection->timeout_seconds, connection->last_failure);
+    }
     int64_t timeout = (end_time < connection->deadline ? end_time : connection->deadline) - now;
     return timeout < 0 ? 0 : timeout > MAX_POLL_MILLISECONDS ? MAX_POLL_MILLISECONDS : (int)timeout;
 }
@@ -273,10 +277,9 @@ void wait_for_last_reply(udp_connection *connection) {
     connection->deadline = INT64_MAX; /* A pause of the process must not discard a complete result. */
     fg_reply reply;
     while (connection->highest_served_counter < last->counter && connection->lease.stop_time == stop_time)
-        if (!receive_reply(connection, end_time, &reply)) {
-            apply_queued_replies(connection);
+        if (!receive_reply(connection, end_time, &reply))
             break;
-        }
+    apply_queued_replies(connection);
     connection->deadline = deadline;
 }
 

@@ -25,6 +25,8 @@ static void handle_termination(int signal_number) {
         _Exit(EXIT_FAILURE);
     signal(signal_number, SIG_DFL);
     raise(signal_number);
+    if (getpid() == 1) /* The kernel discards signals with the default action for PID 1. */
+        _Exit(128 + signal_number);
 }
 
 static void install_termination_handler(void) {

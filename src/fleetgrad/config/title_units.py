@@ -72,6 +72,10 @@ def abbreviate_energy_units(text: str) -> str:
     return re.sub(rf"(?i)(?<=\bin ){_POWER_NAME}s\b", r"\1\2w", text)
 
 
+def is_customer_line(line: str) -> bool:
+    return re.match(_CUSTOMER_FIELD, line) is not None
+
+
 def find_meter_units(title: str) -> list[str]:
     """Return the lowercase symbol of each energy or power in `title`, except in a name or an address."""
     text = abbreviate_energy_units(re.sub(_CUSTOMER_FIELD, "", title)).lower()

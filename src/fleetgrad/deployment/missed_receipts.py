@@ -177,12 +177,7 @@ def _find_missed_rollbacks(
 
 
 def _check_restore(
-    archive: Archive,
-    entries: Sequence[Entry],
-    restore_index: int,
-    receipts: list[Receipt],
-    own_head_index: int,
-    repeats_rollback: bool,
+    archive: Archive, entries: Sequence[Entry], restore_index: int, receipts: list[Receipt]
 ) -> Iterator[tuple[Receipt, str]]:
     """`receipts` are those from after the previous restore, and before the one at `restore_index`."""
     bodies = {entry.index: entry.body for entry in entries}
@@ -204,7 +199,7 @@ def _check_restore(
     for epoch in epochs:
         last_values = {name: (r, value) for r in epoch for name, value in _iterate_values(r, label_keys)}
         for name, (receipt, value) in last_values.items():
-            history = [c for c in histories[name] if c.entry_index <= own_head_index or c.value == value]
+            history = histories[name]
             if history[-1].value != value and not _is_superseded(
                 receipt, value, history, replay_indexes, receipted_values[name]
             ):
@@ -215,29 +210,19 @@ def _check_restore(
         if isinstance(body, Rollback)
         and (index == restore_index or (index > restore_index and is_chosen_rollback(body)))
     ]
-    if len(sources) == 1 and not repeats_rollback:
+    if len(sources) == 1:
         for receipt in _find_missed_rollbacks(archive, epochs, sources[0]):
             yield receipt, f"the rollback to version={receipt.rollback_source_version}"
 
 
-def find_missed_changes(
-    archive: Archive, earlier_receipts: list[Receipt], own_head_index: int, repeats_rollback: bool
-) -> Iterator[tuple[Receipt, str]]:
-    """Yield each change that `archive` neither has nor supersedes, as its receipt and a description.
-
-    Args:
-        own_head_index: Of the last replayed entry of the backup's own cluster. A later entry can repeat a
-            change but supersedes none, because its cluster may have been restored with an older value.
-        repeats_rollback: True if the replay has a rollback, which is not yet in `archive`.
-    """
+def find_missed_changes(archive: Archive, earlier_receipts: list[Receipt]) -> Iterator[tuple[Receipt, str]]:
+    """Yield each change that `archive` neither has nor supersedes, as its receipt and a description."""
     if archive.state.version < archive.head_index:  # only a restore skips version numbers
         return
     entries, min_version = list(archive.iterate_admin_entries())[::-1], 0
     for restore in list_restores(archive):
         receipts = [r for r in earlier_receipts if min_version <= r.version < restore.version]
-        yield from _check_restore(
-            archive, entries, restore.head_index, receipts, own_head_index, repeats_rollback
-        )
+        yield from _check_restore(archive, entries, restore.head_index, receipts)
         min_version = restore.version
 
 

@@ -428,6 +428,7 @@ def replay_receipts(
     """Append the receipts that follow `archive`, in their original order and with their original times."""
     files, backup_state = remove_trial_receipts(archive, files), archive.state
     earlier_receipts, epochs = order_receipts(files.receipts.values(), archive.state)
+    missed_changes = list(find_missed_changes(archive, earlier_receipts))
     epochs, abandoned_epochs = split_abandoned_epochs(archive, epochs)
     replaced_keys = [
         (receipt, "the replacement of the server key")
@@ -448,7 +449,7 @@ def replay_receipts(
         unix_times.append(min(max(receipt.unix_time or unix_time, min_unix_time), unix_times[-1]))
     replayer, unapplied_changes = _Replayer(archive, receipts), []
     replayer.record_history(receipts[len(epochs[0]) :])
-    conflicts, own_head_index = [], archive.head_index
+    conflicts = []
     for epoch_index, epoch in enumerate(epochs):
         if epoch_index:
             replayer.start_epoch(epoch[0].restore, unix_times[-1])
@@ -457,14 +458,8 @@ def replay_receipts(
                 (receipt, text) for text in replayer.apply_receipt(receipt, unix_times.pop())
             ]
             conflicts += [(receipt, text) for text in replayer.take_conflicts()]
-        if not epoch_index:
-            own_head_index = archive.head_index
-    conflicts += [(receipt, text) for text, receipt in replayer.outdated_exclusions.items()]
+    conflicts += [(receipt, f"the end of {text}") for text, receipt in replayer.outdated_exclusions.items()]
     replayer.append_unseen_exclusions(unix_time)
-    source_version = find_rollback_source(archive, receipts)
-    missed_changes = list(
-        find_missed_changes(archive, earlier_receipts, own_head_index, source_version is not None)
-    )
     abandoned_changes = [c for epoch in abandoned_epochs for c in find_lost_changes(archive, receipts, epoch)]
     unordered_changes = _find_unordered_changes(archive, files, epochs)
     abandoned_ids = {id(receipt) for epoch in abandoned_epochs for receipt in epoch}
@@ -487,7 +482,7 @@ def replay_receipts(
         p.name for p in applied_receipts
     }
     return Replay(
-        source_version,
+        find_rollback_source(archive, receipts),
         len(replayer.enrolled_names),
         replayer.revocation_count,
         files.failures

@@ -6,7 +6,7 @@ import polars as pl
 
 from fleetgrad.config.columns import Roles
 from fleetgrad.config.tables import DELIMITERS, Table, normalize_name
-from fleetgrad.config.title_units import find_meter_units, find_title_units
+from fleetgrad.config.title_units import find_meter_units, find_title_units, is_customer_line
 from fleetgrad.config.zones import find_title_zones
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
@@ -15,6 +15,8 @@ _TIME_PATTERN = r"^\W*([A-Za-z]{3,9}[.,]* ){0,2}\d"
 
 
 def _find_statements(title: str, is_unit_in_title: bool) -> set[str]:
+    if not is_unit_in_title and "\n" not in title and is_customer_line(title):
+        return find_title_zones(title)
     symbols = find_meter_units(title) if is_unit_in_title else []
     return find_title_zones(title) | {*find_title_units(title, is_price=False), *symbols}
 
