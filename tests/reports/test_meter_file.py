@@ -487,3 +487,9 @@ def test_other_addresses_are_not_a_power(read_text, title):
 def test_power_after_a_name_or_a_number_is_refused(read_text, title):
     with pytest.raises(InputError):
         read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b"))
+
+
+@pytest.mark.parametrize("title", ["Customer usage in kW", "Customer usage in Wh"])
+def test_later_title_that_begins_with_customer_is_not_a_name(read_text, title):
+    with pytest.raises(InputError, match="differs from the first table's"):
+        read_text(format_titled_table("Site 1", "a", "kwh") + format_titled_table(title, "b", "kwh"))

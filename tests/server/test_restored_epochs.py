@@ -661,7 +661,9 @@ def test_outdated_exclusion_of_a_restored_cluster_is_named(cluster, is_end_in_ba
     set_rollout(cluster, 1)
     if is_old_format:
         downgrade_receipts(cluster)
-    with pytest.raises(InputError, match="may have lacked: the end of the exclusion of site=north"):
+    with pytest.raises(
+        InputError, match=r"may have lacked: the end of the exclusion of site=north \(repeat it only if"
+    ):
         cluster.restore_backup(backup_directory)
     cluster.restore_backup(backup_directory, "--skip-failed-receipts")
     assert cluster.read_state()[1] == [str({"site": "north"})]

@@ -17,10 +17,8 @@ _POWER_NAME = r"(?:(k)ilo|(m)ega)?watt"
 _INCLUSION = r"(?:(?:in|ex)[ck]\w*|ex|with|without|before|after|plus|less|net|netto|brutto|ttc|ht)"
 _TAX_QUALIFIER = rf"(?i: {_INCLUSION}\b[a-z. ]*(?:/|\b(?:per|{_FOREIGN_PER}) ))"
 _OTHER_CHARGE = r"\b(?:levy|levies|surcharges?|rebates?)\b"
-_CUSTOMER_FIELD = (
-    r"(?im)^\W*(?:(?:(?:customer|account|service|site|billing) )?(?:name|address)|customer)\b"
-    r"[^\w\n]*[^,;\t\n]*"
-)
+_CUSTOMER_LABEL = r"(?im)^\W*(?:(?:(?:customer|account|service|site|billing) )?(?:name|address)|customer)\b"
+_CUSTOMER_FIELD = rf"{_CUSTOMER_LABEL}[^\w\n]*[^,;\t\n]*"
 _OTHER_DENOMINATOR = rf"{_PER}(?!unit|[km]?wh)\w+"
 _HUNDREDTH = rf"(?<![a-z])(?:{'|'.join(HUNDREDTHS)})"
 _SUBUNIT = rf"(?:(?:euro|us|usd|eur)[ -])?(?:¢|(?:{'|'.join(_HUNDREDTH_NAMES.split())}|GBX|(?-i:GBp))\b)"
@@ -73,7 +71,7 @@ def abbreviate_energy_units(text: str) -> str:
 
 
 def is_customer_line(line: str) -> bool:
-    return re.match(_CUSTOMER_FIELD, line) is not None
+    return re.match(rf"{_CUSTOMER_LABEL} ?[:,;|\t]", line) is not None
 
 
 def find_meter_units(title: str) -> list[str]:

@@ -458,7 +458,10 @@ def replay_receipts(
                 (receipt, text) for text in replayer.apply_receipt(receipt, unix_times.pop())
             ]
             conflicts += [(receipt, text) for text in replayer.take_conflicts()]
-    conflicts += [(receipt, f"the end of {text}") for text, receipt in replayer.outdated_exclusions.items()]
+    conflicts += [
+        (receipt, f"the end of {text} (repeat it only if nobody has set the exclusion again)")
+        for text, receipt in replayer.outdated_exclusions.items()
+    ]
     replayer.append_unseen_exclusions(unix_time)
     abandoned_changes = [c for epoch in abandoned_epochs for c in find_lost_changes(archive, receipts, epoch)]
     unordered_changes = _find_unordered_changes(archive, files, epochs)
