@@ -493,3 +493,18 @@ def test_power_after_a_name_or_a_number_is_refused(read_text, title):
 def test_later_title_that_begins_with_customer_is_not_a_name(read_text, title):
     with pytest.raises(InputError, match="differs from the first table's"):
         read_text(format_titled_table("Site 1", "a", "kwh") + format_titled_table(title, "b", "kwh"))
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        "Address Line 1,",
+        "Name    : ",
+        pytest.param(
+            "Name of customer,", marks=pytest.mark.xfail(strict=True, raises=InputError, reason="delimiter-1")
+        ),
+    ],
+)
+def test_other_labels_of_a_customer_are_recognized(read_text, label):
+    text = format_titled_table("Site 1", "a", "kwh") + format_titled_table(f"{label}WH BAKERY", "b", "kwh")
+    assert read_text(text).names == ["a", "b"]

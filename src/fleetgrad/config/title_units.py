@@ -71,7 +71,7 @@ def abbreviate_energy_units(text: str) -> str:
 
 
 def is_customer_line(line: str) -> bool:
-    return re.match(rf"{_CUSTOMER_LABEL} ?[:,;|\t]", line) is not None
+    return re.match(rf'{_CUSTOMER_LABEL}(?: (?:line )?\d)?[" ]*[:,;|\t]', line) is not None
 
 
 def find_meter_units(title: str) -> list[str]:
